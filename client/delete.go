@@ -15,9 +15,9 @@ type Deletion struct {
 	Force bool
 	// Key is a new one by default. Give one to finish a delete across calls.
 	Key string
-	// Acknowledged is for the replay of a delete that a restore or an accepted loss undid: when it was first answered.
-	// It then spares the events that were sent later.
-	Acknowledged time.Time
+	// Positions repeats a delete that a restore or an accepted loss undid. They are those that it first returned.
+	// The repeat takes only events that the first took, under any key and at any time, and returns the same positions.
+	Positions map[int]uint64
 }
 
 // Delete is DeleteEvents without Force. An empty key means a new one.
@@ -26,6 +26,7 @@ func (c *Client) Delete(ctx context.Context, dataset, where, key string) (map[in
 }
 
 // DeleteEvents removes the events that match, and returns the delete's position in each shard.
+// Keep those, since they let you repeat the delete after a restore: see Deletion.Positions.
 func (c *Client) DeleteEvents(ctx context.Context, dataset string, d Deletion) (map[int]uint64, error) {
 	positions, _, err := c.DeleteWithWarnings(ctx, dataset, d)
 	return positions, err
@@ -37,10 +38,10 @@ func (c *Client) DeleteWithWarnings(ctx context.Context, dataset string, d Delet
 		"Idempotency-Key": {cmp.Or(d.Key, NewKey())},
 	}}
 	request := struct {
-		Where        string    `json:"where"`
-		Force        bool      `json:"force,omitempty"`
-		Acknowledged time.Time `json:"acknowledged,omitzero"`
-	}{d.Where, d.Force, d.Acknowledged}
+		Where     string         `json:"where"`
+		Force     bool           `json:"force,omitempty"`
+		Positions map[int]uint64 `json:"positions,omitzero"`
+	}{d.Where, d.Force, d.Positions}
 	var reply Matches
 	err = c.callJSON(ctx, k, request, &reply)
 	return reply.Positions, reply.Warnings, err

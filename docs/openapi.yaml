@@ -147,7 +147,7 @@ paths:
               properties:
                 where: {type: string}
                 force: {type: boolean, description: "Accept a field, or a type of a field, that is not known, and matches that PostgreSQL may not have"}
-                acknowledged: {type: string, format: date-time, description: "When a delete that a restore or an accepted loss undid was first answered. It then spares later events, though a dry run counts them"}
+                positions: {$ref: "#/components/schemas/Positions", description: "Those of the first reply to a delete that a restore or an accepted loss undid. The repeat takes only what that took, though a dry run counts later events too"}
                 dry_run: {type: boolean, description: Only count the events that match}
                 timeout: {type: string, description: Of a dry run, default: 30s}
       responses:

@@ -3,11 +3,12 @@ package api
 import (
 	"cmp"
 	"context"
+	"encoding/json"
+	"fmt"
 	"net/http"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
-	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/control"
 	"github.com/lanternwatch/shardlog/internal/ingest"
 	"github.com/lanternwatch/shardlog/internal/query"
@@ -21,11 +22,13 @@ type DryRunner interface {
 }
 
 type deleteBody struct {
-	Where        string    `json:"where"`
-	Force        bool      `json:"force"`
-	Acknowledged time.Time `json:"acknowledged"`
-	DryRun       bool      `json:"dry_run"`
-	Timeout      string    `json:"timeout"`
+	Where     string           `json:"where"`
+	Force     bool             `json:"force"`
+	Positions writer.Positions `json:"positions"`
+	// Acknowledged is read only to be refused by name.
+	Acknowledged json.RawMessage `json:"acknowledged"`
+	DryRun       bool            `json:"dry_run"`
+	Timeout      string          `json:"timeout"`
 }
 
 // read returns the timeout, which only a dry run may have, or zero.
@@ -35,6 +38,9 @@ func (b *deleteBody) read(r *http.Request) (time.Duration, error) {
 		return 0, shedUnread(err)
 	case b.Where == "":
 		return 0, apierr.New(apierr.BadRequest, `a delete needs a "where"; to delete every event, say "true"`)
+	case b.Acknowledged != nil:
+		return 0, apierr.New(apierr.BadRequest, `"acknowledged" is no longer taken. To repeat a lost delete, give the "positions" of its first reply. `+
+			`Without those, make a new delete whose condition spares later events, such as AND time < '2027-01-04T08:11:00Z'`)
 	case b.Timeout != "" && !b.DryRun:
 		return 0, apierr.New(apierr.BadRequest, `only a dry run takes a "timeout"`)
 	}
@@ -42,13 +48,7 @@ func (b *deleteBody) read(r *http.Request) (time.Duration, error) {
 }
 
 func (s *server) delete(limited context.Context, r *http.Request, grant control.Grant, body deleteBody) (any, error) {
-	d := ingest.Deletion{Dataset: r.PathValue("dataset"), Where: body.Where, Force: body.Force}
-	if at := body.Acknowledged; !at.IsZero() {
-		if at.Year() < 2000 || at.Year() > 2200 {
-			return nil, apierr.New(apierr.BadRequest, `"acknowledged" must be the time at which the delete was first answered`)
-		}
-		d.Acknowledged = logtypes.TimeOf(at)
-	}
+	d := ingest.Deletion{Dataset: r.PathValue("dataset"), Where: body.Where, Force: body.Force, Positions: body.Positions}
 	d.Count = func(ctx context.Context, where string, meaning shard.Meaning) (int64, error) {
 		matches, err := s.DryRuns.DryRun(ctx, query.DryRun{Tenant: reader(grant), Dataset: d.Dataset, Where: where, Resolved: meaning.Resolved, Timeout: rehearsalTimeout})
 		return matches.Matched, err
@@ -75,12 +75,33 @@ func (s *server) delete(limited context.Context, r *http.Request, grant control.
 	defer cancel()
 	positions, err := s.Writes.Delete(r.Context(), auditedTenant(grant), d)
 	reply := map[string]any{"positions": positions}
-	if err == nil && rehearsed != nil {
+	if err == nil && d.Positions != nil {
+		if warning := s.countSpared(rechecking, grant, d); warning != "" {
+			reply["warnings"] = []string{warning}
+		}
+	} else if err == nil && rehearsed != nil {
 		if warning := recheck(rechecking, d, *rehearsed); warning != "" {
 			reply["warnings"] = []string{warning}
 		}
 	}
 	return reply, err
+}
+
+// countSpared follows a repeat by positions. A lost batch that was replayed before it counts as later, and only the caller can tell
+// such events from new ones. It returns a warning, or "".
+func (s *server) countSpared(ctx context.Context, grant control.Grant, d ingest.Deletion) string {
+	meaning, err := s.Writes.CheckDelete(ctx, ingestTenant(grant), ingest.Deletion{Dataset: d.Dataset, Where: d.Where, Force: true})
+	var spared int64
+	if err == nil {
+		spared, err = d.Count(ctx, d.Where, meaning)
+	}
+	switch {
+	case err != nil:
+		return "the delete is repeated, but the later events that match could not be counted: " + apierr.From(err).Message
+	case spared > 0:
+		return fmt.Sprintf("%d events that match were saved after these positions, and stay. If any are replays of events that the delete took, make a new delete for them", spared)
+	}
+	return ""
 }
 
 // recheckDeadline counts from a delete's start, so that its reply comes no later than its failure could.

@@ -162,8 +162,8 @@ func readCharged(r *http.Request) ([]byte, error) {
 }
 
 // maxTenantValues bounds the members and elements in a tenant's JSON body. Each can take
-// dozens of times its two bytes once it is decoded, and only the bytes are charged.
-const maxTenantValues = 8192
+// dozens of times its two bytes once it is decoded, and only the bytes are charged. It leaves room for a position in each of 8,192 shards.
+const maxTenantValues = 8200
 
 // countCommas counts those of a JSON text that are outside its strings.
 func countCommas(text []byte) (commas int) {

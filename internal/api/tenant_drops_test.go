@@ -25,7 +25,7 @@ type shardsAfterALoss struct{}
 
 func (shardsAfterALoss) Inspect(_ context.Context, _ logtypes.Shard, question []byte) ([]byte, logtypes.Position, error) {
 	m := shard.NewMachine(shard.Layout{Shards: 1}, 0)
-	m.StartHistory(1, 7, time.Hour)
+	m.StartHistory(1, shard.Restoration{Epoch: 7, KeyWindow: time.Hour})
 	answer, err := m.Inspect(question)
 	return answer, 1, err
 }

@@ -91,7 +91,7 @@ type Backup struct {
 	Build string `json:"build,omitempty"`
 	// Revoked has the ids of its tokens that later backups show to have ended.
 	Revoked []string `json:"revoked,omitempty"`
-	// Planned is only in the files of earlier builds.
+	// Planned is when the restore was made. Some earlier builds left it out.
 	Planned time.Time `json:"planned,omitzero"`
 }
 

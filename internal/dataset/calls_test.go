@@ -621,7 +621,7 @@ func TestAHalfDoneDeleteSparesTheNextDatasetOfItsName(t *testing.T) {
 						<-wake
 						return nil
 					})
-					_, begun, _ := w.Recall(ctx, w.Layout.Home(id), &shard.Delete{Dataset: id, Where: "true", Key: shard.KeyOf("key")})
+					_, begun, _ := w.recall(ctx, &shard.Delete{Dataset: id, Where: "true", Key: shard.KeyOf("key")})
 					if narrowed {
 						must(0, w.Narrow(ctx, id, must(w.Configure(ctx, id, Change{Partitions: new(shard.Width(1))}))))
 					}

@@ -22,8 +22,8 @@ type Deletion struct {
 	// Key is the idempotency key, or empty. KeyTime is as in shard.Batch.
 	Key     string
 	KeyTime logtypes.Time
-	// Acknowledged, unless zero, makes it the replay of a delete that was answered then, before the last rollback.
-	Acknowledged logtypes.Time
+	// Positions, unless nil, makes it the repeat of the delete whose reply had those.
+	Positions writer.Positions
 	// Force accepts fields, and types of fields, that are not known, and matches that are in doubt.
 	Force  bool
 	Limits quota.Limits
@@ -57,7 +57,18 @@ func (c *Client) Delete(ctx context.Context, id shard.DatasetID, d Deletion) (wr
 	if err := c.checkOwner(ctx); err != nil {
 		return nil, err
 	}
+	if d.Positions != nil {
+		return c.repeatByPositions(ctx, id, d)
+	}
+	return c.delete(ctx, id, d, nil)
+}
+
+// delete takes all that matches, unless it has bounds.
+func (c *Client) delete(ctx context.Context, id shard.DatasetID, d Deletion, bounds writer.Bounds) (writer.Positions, error) {
 	record := shard.Delete{Dataset: id, Where: d.Where, Key: shard.KeyOf(d.Key), KeyTime: d.KeyTime, KeyWindow: c.KeyWindow, Caller: d.Caller, WholeHash: true, Epoch: writer.NamedEpoch(ctx)}
+	if bounds != nil {
+		record.Repeat, record.Before, record.BeforeHistory = true, record.Epoch, bounds[c.Layout.Home(id)]
+	}
 	date, err := c.Date(ctx)
 	if err != nil {
 		return nil, err
@@ -66,7 +77,7 @@ func (c *Client) Delete(ctx context.Context, id shard.DatasetID, d Deletion) (wr
 	record.Call.Independent, record.RenewsSpan = d.Key != "", d.Key == ""
 	if d.Key == "" {
 		rand.Read(record.Key[:]) // the log may order this one call twice
-	} else if first, known, err := c.Recall(ctx, c.Layout.Home(id), &record); known || err != nil {
+	} else if first, known, err := c.recall(ctx, &record); known || err != nil {
 		return c.finishRepeat(ctx, d, record, first, err)
 	}
 	refund, refused := c.admitDelete(ctx, d, &record)
@@ -77,11 +88,14 @@ func (c *Client) Delete(ctx context.Context, id shard.DatasetID, d Deletion) (wr
 		}
 		gaveWay := home.Outcome == shard.Busy && record.UnlessAfter != 0
 		record.UnlessAfter = 0
-		if home.First != 0 && record.Before == 0 {
+		if home.First != 0 && !record.Repeat {
 			return c.finishRepeat(ctx, Deletion{}, record, home, err) // d has passed its checks
 		}
-		if err != nil || home.Resent || !gaveWay && home.Outcome != shard.NoDataset {
-			return c.FinishDelete(ctx, record, home, err)
+		if err != nil {
+			return nil, err
+		}
+		if home.Resent || !gaveWay && home.Outcome != shard.NoDataset {
+			return c.CopyDelete(ctx, record, home, bounds)
 		}
 		// A void record leaves no trace, so these are noted like the checks' refusals.
 		refused = writer.NotFound(id) // it was dropped since the check
@@ -92,7 +106,7 @@ func (c *Client) Delete(ctx context.Context, id shard.DatasetID, d Deletion) (wr
 	refused = c.noteRefusal(ctx, d, &record, refused)
 	if d.Key != "" {
 		// Another try under this key may have been accepted meanwhile, and may still be on its way to other shards.
-		if first, known, err := c.Recall(ctx, c.Layout.Home(id), &record); known || err != nil {
+		if first, known, err := c.recall(ctx, &record); known || err != nil {
 			return c.finishRepeat(ctx, d, record, first, err)
 		}
 	}
@@ -167,6 +181,12 @@ func (c *Client) voidCopies(ctx context.Context, id shard.DatasetID, call shard.
 // admitDelete completes the record of a new delete, or says why it must not be written.
 func (c *Client) admitDelete(ctx context.Context, d Deletion, record *shard.Delete) (refund func(), err error) {
 	guard, err := c.CheckEpoch(ctx, record.Dataset, d.ChargeRefusal)
+	if err == nil && !record.Repeat {
+		err = c.checkKeyAge(ctx, record.Dataset, d.Key, d.KeyTime, guard)
+	}
+	if err == nil && !record.Repeat {
+		err = c.checkFirstTry(ctx, record, guard)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -174,18 +194,7 @@ func (c *Client) admitDelete(ctx context.Context, d Deletion, record *shard.Dele
 	if err != nil {
 		return nil, err
 	}
-	if d.Key != "" && record.Epoch == 0 { // A rollback under cluster version 1 began no epoch.
-		record.UnlessResumed = c.earliestTry(d.KeyTime)
-		if guard.Epoch == 0 && len(checked.shards) > 1 {
-			if err := c.checkCopiesWithoutEpoch(ctx, record, checked.shards, checked.at); err != nil {
-				return nil, err
-			}
-		}
-	}
 	record.Meaning, record.Covers, record.LastDrop = checked.Meaning, checked.Covers, checked.finishedDrop
-	if err := c.CheckLater(ctx, guard, writer.Replay{Key: d.Key, KeyTime: d.KeyTime, Acknowledged: d.Acknowledged, Force: d.Force}, record); err != nil {
-		return nil, err
-	}
 	refund = func() {}
 	if d.Charge != nil {
 		refund, err = d.Charge()
@@ -207,7 +216,7 @@ func (c *Client) admitDelete(ctx context.Context, d Deletion, record *shard.Dele
 	}
 	if isCrowded(len(loads), silent) {
 		record.UnlessAfter = checked.at // and it announces no search, which would outlive a refusal
-	} else if record.Before == 0 {
+	} else if !record.Repeat {
 		c.searchAhead(ctx, record, checked.shards, loads)
 	}
 	return refund, nil
@@ -215,13 +224,10 @@ func (c *Client) admitDelete(ctx context.Context, d Deletion, record *shard.Dele
 
 // finishRepeat is FinishDelete for a delete that the home has from another try.
 func (c *Client) finishRepeat(ctx context.Context, d Deletion, record shard.Delete, home writer.Result, err error) (writer.Positions, error) {
-	if err == nil && home.Outcome == shard.Applied && home.Span > 1 {
-		err = c.checkCopies(ctx, d, &record, home)
-		if apierr.Is(err, apierr.Conflict) {
-			err = c.unlessCopied(ctx, record, home, err)
-		}
+	if err != nil {
+		return nil, err
 	}
-	positions, err := c.FinishDelete(ctx, record, home, err)
+	positions, err := c.finishKnown(ctx, record, home)
 	if err == nil && d.WasRehearsed != nil {
 		_ = c.Planning(ctx, record.Dataset.Tenant, func() error { // The delete is made, so nothing may fail it now.
 			condition, err := writer.ParseCondition(d.Where, home.Meaning)
@@ -232,15 +238,4 @@ func (c *Client) finishRepeat(ctx context.Context, d Deletion, record shard.Dele
 		})
 	}
 	return positions, err
-}
-
-// unlessCopied returns the refusal, unless every shard has the delete already.
-func (c *Client) unlessCopied(ctx context.Context, record shard.Delete, home writer.Result, refusal error) error {
-	record.Origin = home.Position
-	return writer.ForEach(c.Layout.ReadSet(record.Dataset, home.Span)[1:], func(_ int, at logtypes.Shard) error {
-		if _, known, err := c.Recall(ctx, at, &record); !known {
-			return cmp.Or(err, refusal)
-		}
-		return nil
-	})
 }

@@ -26,10 +26,8 @@ func (c *Client) Drop(ctx context.Context, id shard.DatasetID, caller string) er
 		return err
 	}
 	guard, refused := c.CheckEpoch(ctx, id, nil)
-	if refused == nil && guard.Epoch == 0 {
-		refused = c.checkWithoutEpoch(ctx, id, clock.ArrivalOf(ctx).Key)
-	} else if refused == nil {
-		refused = c.CheckRemoval(ctx, id, guard)
+	if key := clock.ArrivalOf(ctx).Key; refused == nil {
+		refused = c.checkKeyAge(ctx, id, key, clock.KeyTime(key), guard)
 	}
 	if refused != nil {
 		_, err := c.unlessMade(ctx, id, call, refused)
@@ -88,13 +86,7 @@ func (c *Client) noteEmptyDrop(ctx context.Context, id shard.DatasetID, call sha
 	return c.NoteArrival(ctx, []logtypes.Shard{c.Layout.Home(id)}, shard.DropCall(call.Date, id))
 }
 
-// CheckTenantDrop is CheckRemoval for all of a tenant's datasets. The guard may be any shard's.
+// CheckTenantDrop refuses a tenant's drop under a UUIDv7 from before the last rollback. The guard may be any shard's.
 func (c *Client) CheckTenantDrop(ctx context.Context, tenant shard.TenantID, guard shard.ReplayGuard) error {
-	if !c.KeyMayPredate(ctx, guard) {
-		return nil // so it needs no shard
-	}
-	names, err := c.List(ctx, tenant)
-	return cmp.Or(err, writer.ForEach(names, func(_ int, name string) error {
-		return c.CheckRemoval(ctx, shard.DatasetID{Tenant: tenant, Name: name}, guard)
-	}))
+	return c.CheckKeyTime(ctx, clock.KeyTime(clock.ArrivalOf(ctx).Key), guard, c.Layout.Directory(tenant))
 }

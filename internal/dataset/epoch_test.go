@@ -75,6 +75,7 @@ func TestADeleteThatCameSinceGuardsAsWell(t *testing.T) {
 // The shortcut of counting epochs fails: both rollbacks go to one state, and so would get one number.
 func TestAReplayCannotNameTheEpochOfASecondRollback(t *testing.T) {
 	eachRollback(t, func(s *story, goBack func(cut)) {
+		s.keepStates()
 		s.do("batch", 1)
 		before, original := s.now(), s.logs
 		s.do("batch", 1)
@@ -274,6 +275,7 @@ func TestNoBlindReplayDoesHarm(t *testing.T) {
 	for seed := range uint64(150) {
 		simtime.Test(t, func(t *testing.T) {
 			s, rng := newStory(t), rand.New(rand.NewPCG(seed, 1))
+			s.keepStates()
 			type extent struct{ from, to cut }
 			removals := map[int]extent{} // that some shard has
 			act := func() {
@@ -337,7 +339,7 @@ func TestNoBlindReplayDoesHarm(t *testing.T) {
 					}
 				}
 				if restores {
-					break // a story's restored logs can't lose records
+					break // the cuts from before a restore are not the new cluster's
 				}
 			}
 		})

@@ -48,7 +48,7 @@ func (s *story) checkARestoreKeepsNewBatches(after string) {
 		machines = append(machines, shard.NewMachine(s.Layout, i))
 		must(0, machines[i].Restore(q.Snapshot))
 	}
-	rollback.Restore(machines, 1, time.Hour)
+	rollback.Restore(machines, shard.Restoration{Epoch: 1, KeyWindow: time.Hour, KeepsLineage: true})
 	if got, want := len(machines[s.Layout.Home(id)].LiveBlocks()), len(s.batches()); got != want {
 		s.t.Errorf("after %s, the restored cluster has %d of %d batches", after, got, want)
 	}

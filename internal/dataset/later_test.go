@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
 	"github.com/lanternwatch/shardlog/internal/clock"
@@ -17,7 +16,6 @@ import (
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/writer"
-	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 func plainStory(t *testing.T, tell func(*story)) {
@@ -58,7 +56,18 @@ func (s *story) wantLeft(answer error, batches ...int) {
 	}
 }
 
-func (s *story) wantRefused(n int, want error) {
+// wantRefused is for a call's repeat under its key.
+func (s *story) wantRefused(n int) { s.t.Helper(); s.wantRefusal(n, writer.ErrEarlierEpoch) }
+
+// wantExactRepeat is for a delete of all. It is refused under its key alone, and by its positions it takes just the earlier batches.
+func (s *story) wantExactRepeat(n int) {
+	s.t.Helper()
+	s.wantRefused(n)
+	later := after(n, s.batches())
+	s.wantLeft(s.repeatByPositions(n), later...)
+}
+
+func (s *story) wantRefusal(n int, want error) {
 	s.t.Helper()
 	before := s.batches()
 	if err := s.insist(n); err != want || !slices.Equal(s.batches(), before) {
@@ -75,7 +84,7 @@ func TestAReplayTakesNoRowOfAReplacementThatTheRecoveryFinished(t *testing.T) {
 		lost := s.do("delete", 1)
 		s.refresh(2)
 		s.lose(s.but(s.now(), 0, before))
-		s.wantRefused(lost, writer.ErrTakesLater)
+		s.wantExactRepeat(lost)
 	})
 }
 
@@ -87,7 +96,7 @@ func TestAReplayTakesNoBatchFromBeforeFinalize(t *testing.T) {
 		lost := s.undo("delete", s.lose)
 		s.do("batch", 1)
 		upgrade()
-		s.wantRefused(lost, writer.ErrTakesLater)
+		s.wantRefused(lost)
 	})
 }
 
@@ -97,33 +106,21 @@ func TestAReplayTakesNoBatchFromBetweenTwoRollbacks(t *testing.T) {
 		lost := s.undo("delete", s.lose)
 		s.do("batch", 1)
 		s.undo("batch", s.lose)
-		s.wantRefused(lost, writer.ErrTakesLater)
+		s.wantExactRepeat(lost)
 	})
 }
 
-func TestASalvagedDeleteIsRepeatedWithItsTime(t *testing.T) {
+func TestASalvagedDeleteGetsItsReceipt(t *testing.T) {
 	datedStory(t, func(s *story) {
 		s.do("batch", 1)
 		before := s.now()
 		n := s.do("delete", 1)
-		s.acknowledged[n] = logtypes.TimeOf(time.Now())
 		later := s.do("batch", 1)
 		must(0, s.Blobs.Delete(s.t.Context(), storeCheckpoints(s.t.Context(), s.Client, s.Layout.Home(id))))
 		s.lose(before)
 		s.wantLeft(s.insist(n), later)
+		s.wantLeft(s.repeatByPositions(n), later)
 	})
-}
-
-// failDelete makes a delete that reaches no shard, and notes the time of that answer.
-func (s *story) failDelete() int {
-	time.Sleep(time.Minute)
-	n := len(s.calls)
-	s.calls, s.acknowledged[n] = append(s.calls, "delete"), logtypes.TimeOf(time.Now())
-	if s.made != nil {
-		s.made[n] = s.acknowledged[n]
-	}
-	time.Sleep(time.Minute)
-	return n
 }
 
 // loseAPin has one of the dataset's partitions go back, at no cost to the dataset.
@@ -131,128 +128,6 @@ func (s *story) loseAPin(partition uint32) {
 	before := s.now()
 	must(s.Append(s.t.Context(), s.Layout.Partition(id, partition), &shard.Pin{Reader: "lost"}))
 	s.lose(before)
-}
-
-// KEE2.
-func TestADeleteThatHadFailedStrikesInShardsThatLostNothing(t *testing.T) {
-	for _, how := range []string{"its UUIDv7", "its opaque key", "a new UUIDv7", "a further try"} {
-		for partition := range uint32(2) {
-			datedStory(t, func(s *story) {
-				s.widen(4)
-				s.do("batch", 24)
-				s.do("delete of bob", 1)
-				failed := s.failDelete()
-				s.loseAPin(partition)
-				s.do("batch", 12)
-				want := after(failed, s.batches())
-				switch how {
-				case "its opaque key":
-					s.made[failed] = 0
-				case "a new UUIDv7":
-					s.made[failed] = logtypes.TimeOf(time.Now())
-				case "a further try":
-					s.logs.SetHook(func(_ context.Context, call logtest.Call) error {
-						if isCopyOfDelete(call) {
-							return log.ErrUnavailable
-						}
-						return nil
-					})
-					if s.insist(failed) == nil {
-						s.t.Fatal("the copies were not held up")
-					}
-					s.logs.SetHook(nil)
-					s.acknowledged[failed] = 0
-				}
-				if err := s.insist(failed); err != nil || !slices.Equal(s.batches(), want) {
-					s.t.Errorf("with %s it got %v, and left %v", how, err, s.batches())
-				}
-			})
-		}
-	}
-}
-
-// KEE2. The shards that lost nothing went on taking batches.
-func TestADeleteThatHadFailedIsRefusedIfItWouldTakeBatchesOfTheOutage(t *testing.T) {
-	datedStory(t, func(s *story) {
-		s.do("batch", 1)
-		failed := s.failDelete()
-		s.do("batch", 1)
-		s.loseAPin(1)
-		s.wantRefused(failed, writer.ErrMixed)
-	})
-}
-
-func TestARepeatUnderANewKeySparesShardsThatHadTheDelete(t *testing.T) {
-	datedStory(t, func(s *story) {
-		s.do("batch of ann", 1)
-		s.do("delete of ann", 1)
-		answered := logtypes.TimeOf(time.Now())
-		later := s.do("batch of ann", 1)
-		s.loseAPin(1)
-		s.acknowledged[later+1] = answered
-		s.do("delete of ann", 1)
-		if !slices.Equal(s.batches(), []int{later}) {
-			s.t.Errorf("the batches are %v", s.batches())
-		}
-	})
-}
-
-// failAfterAnother has a delete fail a minute after another call, and gives it a new key after a loss.
-func (s *story) failAfterAnother(call string, meanwhile func()) int {
-	s.widen(1)
-	s.do(call, 1)
-	s.do("batch", 1)
-	failed := s.failDelete()
-	meanwhile()
-	s.loseAPin(1)
-	s.made[failed] = logtypes.TimeOf(time.Now())
-	return failed
-}
-
-// KEE2.
-func TestAnErasedDeleteIsNotTakenForOneThatHadFailed(t *testing.T) {
-	datedStory(t, func(s *story) {
-		s.wantLeft(s.insist(s.failAfterAnother("delete of bob", func() { s.erase(0) })))
-	})
-	datedStory(t, func(s *story) {
-		s.widen(2)
-		s.do("delete of bob", 1)
-		s.erase(1)
-		for range 12 {
-			must(0, s.try("batch"))
-		}
-		failed := s.failDelete()
-		s.loseAPin(0)
-		s.made[failed] = logtypes.TimeOf(time.Now())
-		s.wantRefused(failed, writer.ErrMayHaveHad)
-		s.made[failed] = s.acknowledged[failed]
-		s.wantLeft(s.insist(failed))
-	})
-}
-
-func TestAShardThatHasForgottenItsDeletesIsNotTakenToHaveHadOne(t *testing.T) {
-	datedStory(t, func(s *story) {
-		s.wantRefused(s.failAfterAnother("delete of bob", func() { s.do("batch of cy", 600) }), writer.ErrMayHaveHad)
-	})
-}
-
-// expectNoBatches is for a story that ends with none, once a bug is fixed.
-func expectNoBatches(t *testing.T, bug string, tell func(*story) error) {
-	var answer error
-	var left []int
-	datedStory(t, func(s *story) {
-		answer = tell(s)
-		left = s.batches()
-	})
-	isolate.ExpectFailure(t, bug, isolate.Limits{}, func(t *testing.T) {
-		if len(left) > 0 {
-			t.Errorf("the delete got %v, and left %v", answer, left)
-		}
-	})
-}
-
-func TestAnEqualDeleteIsNotTakenForOneThatHadFailed(t *testing.T) {
-	expectNoBatches(t, "KEE2", func(s *story) error { return s.insist(s.failAfterAnother("delete", func() {})) })
 }
 
 // loseUnderVersionOne has call 0 get its key, and then some partitions lose all, as that version recorded it.
@@ -278,33 +153,13 @@ func (s *story) saveInSecond() {
 }
 
 // KEE7.
-func TestAGuardOfVersionOneRefusesADeleteWhole(t *testing.T) {
-	plainStory(t, func(s *story) {
-		s.made, s.calls = map[int]logtypes.Time{0: logtypes.TimeOf(time.Now())}, []string{"delete"}
-		time.Sleep(time.Minute)
-		home := s.Layout.Home(id)
-		must(0, s.logs.Lose(home, 0))
-		for _, r := range []shard.Record{&shard.Suspend{Round: 1}, &shard.Resume{Round: 1}} {
-			must(0, s.Step(s.t.Context(), home, r))
-		}
-		s.widen(2)
-		must(0, s.Step(s.t.Context(), s.Layout.Partition(id, 1), &shard.Spare{Now: logtypes.TimeOf(time.Now()), IsRollback: true}))
-		s.do("batch", 8)
-		s.wantRefused(0, writer.ErrReplayWithoutEpoch)
-		s.do("delete", 1)
-		if len(s.batches()) != 0 {
-			s.t.Errorf("a new delete has left %v", s.batches())
-		}
-	})
-}
-
 func TestAGuardOfVersionOneRefusesADeleteWholeWhicheverShardLost(t *testing.T) {
 	for loser := range uint32(3) {
 		datedStory(t, func(s *story) {
 			s.loseUnderVersionOne("delete", loser)
 			s.widen(2)
 			s.saveInSecond()
-			s.wantRefused(0, writer.ErrReplayWithoutEpoch)
+			s.wantRefusal(0, errReplayWithoutEpoch)
 			if begun := must(s.Unerased(s.t.Context(), id)); len(begun) > 0 {
 				s.t.Errorf("some shard has %v", begun)
 			}
@@ -312,21 +167,6 @@ func TestAGuardOfVersionOneRefusesADeleteWholeWhicheverShardLost(t *testing.T) {
 			s.wantLeft(nil)
 		})
 	}
-}
-
-func TestAGuardOfVersionOneStopsNoDeleteHalfway(t *testing.T) {
-	expectNoBatches(t, "KEE7", func(s *story) error {
-		s.loseUnderVersionOne("delete", 0)
-		s.widen(2)
-		s.logs.SetHook(func(_ context.Context, call logtest.Call) error {
-			if isCopyOfDelete(call) {
-				s.logs.SetHook(nil)
-				s.saveInSecond()
-			}
-			return nil
-		})
-		return s.repeat(0)
-	})
 }
 
 func isCopyOfDelete(call logtest.Call) bool {
@@ -355,7 +195,7 @@ func TestAKnownReplayForgetsNoSourceThatHasResumed(t *testing.T) {
 		time.Sleep(time.Minute)
 		goBack(before)
 		sendNext(s.inEpoch(), s.Client, 0)
-		if resumed, idle := s.forget(0, keys[0]), s.forget(1, keys[1]); !apierr.Is(resumed, apierr.Conflict) || idle != nil {
+		if resumed, idle := s.forget(0, keys[0]), s.forget(1, keys[1]); resumed != writer.ErrEarlierEpoch || idle != writer.ErrEarlierEpoch {
 			s.t.Fatalf("the replays got %v for the source that has resumed, and %v for the other", resumed, idle)
 		}
 		must(0, s.forget(0, laterKey()))
@@ -373,7 +213,7 @@ func TestAfterThePeriodADeletesCopiesTakeNoLaterEvents(t *testing.T) {
 		time.Sleep(time.Minute)
 		s.endReplays()
 		s.do("batch", 8)
-		s.wantRefused(kept, writer.ErrTakesLater)
+		s.wantExactRepeat(kept)
 	})
 }
 
@@ -397,7 +237,7 @@ func TestAfterThePeriodADeleteThatAShardHasKeptTakesNoLaterEvents(t *testing.T) 
 		eachRollback(t, func(s *story, goBack func(cut)) {
 			kept := s.loseOpaqueDelete(partition, goBack)
 			s.do("batch", 8)
-			s.wantRefused(kept, writer.ErrTakesLater)
+			s.wantExactRepeat(kept)
 			s.do("delete", 1)
 			s.wantLeft(nil)
 		})
@@ -418,7 +258,7 @@ func TestAfterThePeriodADeleteThatAShardHasKeptSparesShardsThatJoinedLater(t *te
 		time.Sleep(time.Minute)
 		s.endReplays()
 		time.Sleep(time.Minute)
-		s.wantRefused(kept, writer.ErrTakesLater)
+		s.wantExactRepeat(kept)
 	})
 }
 
@@ -433,20 +273,20 @@ func TestAfterThePeriodADeleteIsKnownByAShardThatHasLeft(t *testing.T) {
 			s.t.Fatalf("the span is %d", span)
 		}
 		s.do("batch", 1)
-		s.wantRefused(kept, writer.ErrTakesLater)
+		s.wantExactRepeat(kept)
 	})
 }
 
-func TestAfterThePeriodADeleteThatAShardHasKeptIsFinishedIfNoLaterEventMatches(t *testing.T) {
+func TestAfterThePeriodADeleteThatAShardHasKeptIsFinishedByItsPositions(t *testing.T) {
 	for partition := range uint32(2) {
 		eachRollback(t, func(s *story, goBack func(cut)) {
 			kept := s.loseOpaqueDelete(partition, goBack)
 			if len(s.batches()) == 0 {
 				s.t.Fatal("the rollback has brought no batch back")
 			}
-			s.wantLeft(s.insist(kept))
+			s.wantExactRepeat(kept)
 			later := s.do("batch", 1)
-			s.wantLeft(s.insist(kept), later)
+			s.wantLeft(s.repeatByPositions(kept), later)
 		})
 	}
 }
@@ -466,7 +306,7 @@ func TestAfterThePeriodASalvagedDeleteTakesNoLaterEvents(t *testing.T) {
 			s.endReplays()
 			time.Sleep(time.Minute)
 			s.do("batch", 8)
-			s.wantRefused(kept, writer.ErrTakesLater)
+			s.wantExactRepeat(kept)
 		})
 	}
 }
@@ -525,7 +365,11 @@ func TestAfterThePeriodADeleteIsFinishedThoughItsEventsCameJustBeforeIt(t *testi
 	for partition := range uint32(2) {
 		eachRollback(t, func(s *story, goBack func(cut)) {
 			kept, other := s.losePromptDelete(partition, goBack)
-			s.wantLeft(s.insist(kept), other)
+			left := []int{other}
+			for range 8 {
+				left = append(left, s.do("batch of b", 1))
+			}
+			s.wantLeft(s.repeatByPositions(kept), left...)
 		})
 	}
 }
@@ -548,37 +392,7 @@ func TestAfterThePeriodADeleteSparesEventsThatCameJustAfterIt(t *testing.T) {
 		time.Sleep(time.Minute)
 		s.endReplays()
 		time.Sleep(time.Minute)
-		s.wantRefused(kept, writer.ErrTakesLater)
-	})
-}
-
-func TestAfterThePeriodADeleteIsFinishedThoughOtherEventsHaveCome(t *testing.T) {
-	isolate.ExpectFailure(t, "RET2", isolate.Limits{}, func(t *testing.T) {
-		plainStory(t, func(s *story) {
-			kept, other := s.losePromptDelete(1, s.lose)
-			left := []int{other}
-			for range 8 {
-				left = append(left, s.do("batch of b", 1))
-			}
-			s.wantLeft(s.insist(kept), left...)
-		})
-	})
-}
-
-func TestAfterThePeriodANewDeleteNeedsNoShardThatItsDatasetHasLeft(t *testing.T) {
-	isolate.ExpectFailure(t, "RET3", isolate.Limits{}, func(t *testing.T) {
-		plainStory(t, func(s *story) {
-			s.loseOpaqueDelete(0, s.lose)
-			s.do("drop", 1)
-			s.do("batch", 1)
-			s.logs.SetHook(func(_ context.Context, call logtest.Call) error {
-				if call.Shard == s.Layout.Partition(id, 1) {
-					return log.ErrUnavailable
-				}
-				return nil
-			})
-			s.do("delete", 1)
-		})
+		s.wantExactRepeat(kept)
 	})
 }
 
@@ -607,5 +421,58 @@ func TestAfterThePeriodAFinishedDeletesRepeatNeedsNoShardThatItsDatasetHasLeft(t
 		err := s.insist(finished)
 		s.logs.SetHook(nil)
 		s.wantLeft(err, later)
+	})
+}
+
+// RET3.
+func TestAfterThePeriodANewDeleteNeedsNoShardThatItsDatasetHasLeft(t *testing.T) {
+	eachRollback(t, func(s *story, goBack func(cut)) {
+		s.loseOpaqueDelete(0, goBack)
+		s.do("drop", 1)
+		s.do("batch", 1)
+		s.logs.SetHook(func(_ context.Context, call logtest.Call) error {
+			if call.Shard == s.Layout.Partition(id, 1) {
+				return log.ErrUnavailable
+			}
+			return nil
+		})
+		s.do("delete", 1)
+	})
+}
+
+// KEE7. The home alone decides, so a batch that comes between the home's record and a copy can't stop the delete halfway.
+func TestAGuardOfVersionOneStopsNoDeleteHalfway(t *testing.T) {
+	datedStory(t, func(s *story) {
+		s.loseUnderVersionOne("delete", 0)
+		s.widen(2)
+		s.logs.SetHook(func(_ context.Context, call logtest.Call) error {
+			if isCopyOfDelete(call) {
+				s.logs.SetHook(nil)
+				s.saveInSecond()
+			}
+			return nil
+		})
+		s.wantRefusal(0, errReplayWithoutEpoch)
+		s.logs.SetHook(nil)
+		if begun := must(s.Unerased(s.t.Context(), id)); len(begun) > 0 {
+			s.t.Errorf("some shard has %v", begun)
+		}
+		s.do("delete", 1)
+		s.wantLeft(nil)
+	})
+}
+
+// KEE2. An equal delete came a minute before, and a matching batch in between. Only the positions tell the two deletes apart.
+func TestAnEqualDeleteIsNotTakenForTheOneThatIsRepeated(t *testing.T) {
+	eachRollback(t, func(s *story, goBack func(cut)) {
+		s.widen(2)
+		first := s.do("delete", 1)
+		s.do("batch", 8)
+		between := s.batches()
+		time.Sleep(time.Minute)
+		second := s.undo("delete", goBack)
+		later := s.do("batch", 1)
+		s.wantLeft(s.repeatByPositions(first), append(between, later)...)
+		s.wantLeft(s.repeatByPositions(second), later)
 	})
 }

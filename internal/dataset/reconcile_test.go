@@ -249,7 +249,7 @@ func TestABackupKeepsTheRefusalOfSalvagedKeys(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	start, home := rollback.Restore(machines, 1, time.Hour), c.Layout.Home(id)
+	start, home := rollback.Restore(machines, shard.Restoration{Epoch: 1, KeyWindow: time.Hour, KeepsLineage: true}), c.Layout.Home(id)
 	resent := &shard.Data{
 		Dataset: id, Batches: []shard.Batch{{Key: shard.KeyOf("10"), Keyed: true}},
 		Block: shard.Upload{Blob: must(c.NewBlob(ctx, home, 0)), Rows: 1}, KeyWindow: time.Hour,
@@ -261,7 +261,7 @@ func TestABackupKeepsTheRefusalOfSalvagedKeys(t *testing.T) {
 }
 
 func (c *Client) cluster() *rollback.Cluster {
-	return &rollback.Cluster{Log: c.Log, Blobs: c.Blobs, Layout: c.Layout, KeyWindow: c.KeyWindow, Clock: c.Clock}
+	return &rollback.Cluster{Log: c.Log, Blobs: c.Blobs, Layout: c.Layout, KeyWindow: c.KeyWindow, Clock: c.Clock, ClusterVersion: c.ClusterVersion}
 }
 
 func (c *Client) catalog(ctx context.Context, s logtypes.Shard) *shard.Catalog {

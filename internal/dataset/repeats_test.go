@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -11,8 +12,10 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/lazymap"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
+	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/clock/clocktest"
@@ -39,19 +42,33 @@ type story struct {
 	made map[int]logtypes.Time
 	// named has the epoch that each call named when it was last acknowledged.
 	named map[int]shard.Epoch
-	// acknowledged has the times that deletes have been asked for.
-	acknowledged map[int]logtypes.Time
-	// sparesUnasked is set if a backup has a part of a delete under a UUIDv7.
-	sparesUnasked bool
+	// positions has those of each delete's first reply.
+	positions map[int]writer.Positions
+	// bases has the state that each shard's present history began with, or nil.
+	bases [storyShards][]byte
+	// states, unless nil, has each shard's at every cut that was taken, so that a rollback can go to any history.
+	states map[logtypes.Position]map[int][]byte
 }
 
 // cut is the position that each shard goes back to.
 type cut [storyShards]logtypes.Position
 
 func newStory(t *testing.T) *story {
-	c, logs := newClient(storyShards)
-	c.Clock = clocktest.Run(t, 0)
-	return &story{Client: c, t: t, logs: logs, interrupts: true, named: map[int]shard.Epoch{}, acknowledged: map[int]logtypes.Time{}}
+	c, _ := newClient(storyShards)
+	s := &story{Client: c, t: t, interrupts: true, named: map[int]shard.Epoch{}, positions: map[int]writer.Positions{}}
+	s.logs = logtest.New(func(i logtypes.Shard) log.Machine { return s.base(int(i)) })
+	c.Log, c.Clock = s.logs, clocktest.Run(t, 0)
+	return s
+}
+
+func (s *story) keepStates() { s.states = map[logtypes.Position]map[int][]byte{} }
+
+func (s *story) base(i int) *shard.Machine {
+	m := shard.NewMachine(s.Layout, logtypes.Shard(i))
+	if s.bases[i] != nil {
+		must(0, cmp.Or(m.Restore(s.bases[i]), m.CheckInvariants()))
+	}
+	return m
 }
 
 func (s *story) widen(width shard.Width) {
@@ -83,16 +100,6 @@ func (s *story) insist(n int) error {
 	return err
 }
 
-// insistWithTime also gives a delete the time of its first answer, if it is asked to.
-func (s *story) insistWithTime(n int) error {
-	err := s.insist(n)
-	if err == writer.ErrTakesLater {
-		s.acknowledged[n] = s.made[n]
-		err = s.repeat(n)
-	}
-	return err
-}
-
 func needsEpoch(err error) bool { return apierr.Is(err, apierr.EpochRequired) }
 
 // inEpoch returns the context of a request that names the present epoch.
@@ -104,19 +111,19 @@ func (s *story) inEpoch() context.Context {
 
 // repeat replays a call blindly, with the very headers that it had. "batch of U" and "delete of U" are of one user's events.
 func (s *story) repeat(n int) (err error) {
-	ctx, key := writer.WithEpoch(s.t.Context(), s.named[n]), fmt.Sprint(n)
+	ctx, key := writer.WithEpoch(s.t.Context(), s.named[n]), s.keyOf(n)
 	call, user, _ := strings.Cut(s.calls[n], " of ")
-	if s.made[n] != 0 {
-		ms := int64(s.made[n]) / 1e6
-		key = fmt.Sprintf("%08x-%04x-7000-8000-%012x", ms>>16, ms&0xffff, n)
-	}
 	switch call {
 	case "drop":
 		err = s.Drop(clocktest.Arrive(ctx, key), id, "")
 	case "replacement":
 		_, err = s.replace(ctx, key, n)
 	case "delete":
-		_, err = s.Delete(clocktest.Arrive(ctx, key), id, Deletion{Where: conditionOf(s.calls[n]), Force: true, Key: key, KeyTime: clock.KeyTime(key), Acknowledged: s.acknowledged[n]})
+		var positions writer.Positions
+		positions, err = s.Delete(clocktest.Arrive(ctx, key), id, Deletion{Where: conditionOf(s.calls[n]), Force: true, Key: key, KeyTime: clock.KeyTime(key)})
+		if err == nil && s.positions[n] == nil {
+			s.positions[n] = positions
+		}
 	default:
 		batch := shard.Batch{Key: shard.KeyOf(key), Keyed: true, KeyTime: clock.KeyTime(key)}
 		events := must(block.Build([]block.Row{{Time: 1}, {Time: 1, Fields: map[string]any{"who": user}}}, block.Fast))
@@ -134,17 +141,57 @@ func (s *story) repeat(n int) (err error) {
 	return err
 }
 
+func (s *story) keyOf(n int) string {
+	if ms := int64(s.made[n]) / 1e6; ms != 0 {
+		return fmt.Sprintf("%08x-%04x-7000-8000-%012x", ms>>16, ms&0xffff, n)
+	}
+	return fmt.Sprint(n)
+}
+
+// repeatByPositions sends a delete again under its first key, with the positions of its first reply, and without the epoch.
+func (s *story) repeatByPositions(n int) error {
+	key := s.keyOf(n)
+	d := Deletion{Where: conditionOf(s.calls[n]), Force: true, Key: key, KeyTime: clock.KeyTime(key), Positions: s.positions[n]}
+	positions, err := s.Delete(clocktest.Arrive(s.t.Context(), key), id, d)
+	if err == nil && !maps.Equal(positions, d.Positions) {
+		s.t.Errorf("the repeat of %v was answered with %v", d.Positions, positions)
+	}
+	return err
+}
+
+// redo sends a lost call again as docs/recovery.md says: a delete by its positions, and a drop under a new key if its own is refused.
+func (s *story) redo(n int) error {
+	if s.positions[n] != nil {
+		return s.repeatByPositions(n)
+	}
+	err := s.insist(n)
+	if err == writer.ErrEarlierEpoch {
+		s.made[n] = logtypes.TimeOf(time.Now())
+		err = s.insist(n)
+	}
+	return err
+}
+
 func (s *story) now() (at cut) {
 	for i := range at {
 		at[i] = must(s.logs.Committed(s.t.Context(), logtypes.Shard(i)))
+		if s.states != nil {
+			state := s.states[at[i]]
+			lazymap.Put(&state, i, s.machine(i, at[i]).Snapshot(nil))
+			s.states[at[i]] = state
+		}
 	}
 	return at
 }
 
 // machine returns a shard's state at a position.
 func (s *story) machine(i int, at logtypes.Position) *shard.Machine {
-	m := shard.NewMachine(s.Layout, logtypes.Shard(i))
-	for _, e := range must(s.logs.Read(s.t.Context(), logtypes.Shard(i), 0, 1<<30)).Entries {
+	m := s.base(i)
+	if state := s.states[at][i]; state != nil {
+		must(0, m.Restore(state))
+		return m
+	}
+	for _, e := range must(s.logs.Read(s.t.Context(), logtypes.Shard(i), logtypes.StartOfHistory(at.History()), 1<<30)).Entries {
 		if e.Position <= at {
 			must(m.Apply(e.Position, e.Time, e.Record))
 		}
@@ -154,10 +201,18 @@ func (s *story) machine(i int, at logtypes.Position) *shard.Machine {
 
 // lose has the shards go back in an accepted loss.
 func (s *story) lose(to cut) {
+	if s.made != nil {
+		time.Sleep(time.Second) // keys from before and after it then differ in time
+	}
 	for i, at := range s.now() {
-		if to[i] < at {
-			must(0, s.logs.Lose(logtypes.Shard(i), to[i]))
+		if at == to[i] {
+			continue
 		}
+		m := s.machine(i, to[i])
+		s.bases[i] = m.Snapshot(nil)
+		must(0, cmp.Or(s.logs.Trim(s.t.Context(), logtypes.Shard(i), at), s.logs.Lose(logtypes.Shard(i), to[i])))
+		m.NoteLoss(to[i], logtypes.StartOfHistory(at.History()+1))
+		s.bases[i] = m.Snapshot(nil)
 	}
 	s.Client = New(writer.New(s.Config))
 	for spared := range logtypes.Shard(2) {
@@ -176,21 +231,24 @@ func (s *story) lose(to cut) {
 }
 
 // restore goes on in a new cluster, from a backup that has each shard up to its own position.
-func (s *story) restore(to cut) {
+func (s *story) restore(to cut) { s.restoreAs(to, shard.Epoch(rand.Uint64()|1)) }
+
+// restoreAs is restore with an epoch, which decides the number of the new history.
+func (s *story) restoreAs(to cut, epoch shard.Epoch) {
+	if s.made != nil {
+		time.Sleep(time.Second)
+	}
 	var machines []*shard.Machine
 	for i, at := range to {
 		machines = append(machines, s.machine(i, at))
 	}
-	resumed := rollback.Restore(machines, shard.Epoch(rand.Uint64()|1), s.KeyWindow)
-	s.logs = logtest.New(func(i logtypes.Shard) log.Machine {
-		m := shard.NewMachine(s.Layout, i)
-		must(0, cmp.Or(m.Restore(machines[i].Snapshot(nil)), m.CheckInvariants()))
-		return struct{ log.Machine }{m} // so that it takes the skip to a new history for no loss
+	resumed := rollback.Restore(machines, shard.Restoration{
+		Epoch: epoch, KeyWindow: s.KeyWindow, Time: logtypes.TimeOf(time.Now()), KeepsLineage: s.ClusterVersion() >= version.V4,
 	})
-	for i := range to {
-		for must(s.logs.Committed(s.t.Context(), logtypes.Shard(i))).History() < resumed.History() {
-			must(0, s.logs.Lose(logtypes.Shard(i), 0))
-		}
+	s.logs = logtest.New(func(i logtypes.Shard) log.Machine { return s.base(int(i)) })
+	for i, m := range machines {
+		s.bases[i] = m.Snapshot(nil)
+		s.logs.Begin(logtypes.Shard(i), resumed)
 	}
 	config := s.Config
 	config.Log = s.logs
@@ -205,12 +263,7 @@ func (s *story) batches() (numbers []int) {
 		blocks += len(d.Blocks)
 		for _, b := range d.Blocks {
 			n := int(b.Rows) - 1
-			hides := func(p shard.Predicate) bool {
-				if p.Spares(b) && len(s.acknowledged) == 0 && !s.sparesUnasked {
-					s.t.Errorf("a delete spares batch %d unasked", n)
-				}
-				return p.Where == conditionOf(s.calls[n]) && !p.Spares(b)
-			}
+			hides := func(p shard.Predicate) bool { return p.Where == conditionOf(s.calls[n]) && !p.Spares(b) }
 			if !slices.ContainsFunc(d.DeletesFor(b), hides) {
 				numbers = append(numbers, n)
 			}
@@ -287,7 +340,7 @@ func TestTheRepeatOfALostCallIsFinishedAtItsOldPlace(t *testing.T) {
 			want := s.batches()
 			goBack(s.but(s.now(), 0, before))
 			for ; n < len(s.calls); n++ {
-				must(0, s.insist(n))
+				must(0, s.redo(n))
 			}
 			if got := s.batches(); !slices.Equal(got, want) {
 				s.t.Errorf("after a %s, the batches are %v, and not %v", call, got, want)
@@ -625,7 +678,7 @@ func TestTheRepeatOfADropUnderAnyKeySparesBatchesFromAfterARestore(t *testing.T)
 				if err := s.repeat(n); !needsEpoch(err) || len(s.batches()) != 24 {
 					t.Errorf("variant %d: the repeat got %v, and left %v", variant, err, s.batches())
 				}
-			} else if err := s.insist(n); err != nil || len(s.batches()) != 0 {
+			} else if err := s.redo(n); err != nil || len(s.batches()) != 0 {
 				t.Errorf("variant %d: before any batch, the repeat got %v, and left %v", variant, err, s.batches())
 			}
 			s.do("batch", 1)
@@ -634,7 +687,7 @@ func TestTheRepeatOfADropUnderAnyKeySparesBatchesFromAfterARestore(t *testing.T)
 	}
 }
 
-// A repeat that names the epoch is promised to finish a delete that a backup has in no shard, or in some, because it was under way.
+// REV1. A backup has a delete in no shard, or only in some, because it was under way.
 func TestARepeatFinishesADeleteThatWasUnderWayInTheBackup(t *testing.T) {
 	for variant := range 4 {
 		simtime.Test(t, func(t *testing.T) {
@@ -653,15 +706,11 @@ func TestARepeatFinishesADeleteThatWasUnderWayInTheBackup(t *testing.T) {
 			}
 			s.restore(to)
 			s.do("batch", 12)
-			s.sparesUnasked = variant == 1
-			if variant == 3 { // REV1: with no trace in the backup, it looks like a new delete under a key that was made earlier
-				if err := s.insist(n); err != writer.ErrTakesLater || len(s.batches()) != 24 {
-					t.Errorf("without its time, the repeat got %v, and left %v", err, s.batches())
-				}
-				s.acknowledged[n] = s.made[n]
+			if variant != 2 { // an opaque key that has left no trace looks new
+				s.wantRefused(n)
 			}
 			for range 2 {
-				if err := s.insist(n); err != nil || len(after(n, s.batches())) != len(s.batches()) || s.made != nil && len(s.batches()) != 12 {
+				if err := s.repeatByPositions(n); err != nil || len(after(n, s.batches())) != 12 || len(s.batches()) != 12 {
 					t.Errorf("variant %d: the repeat got %v, and left %v", variant, err, s.batches())
 				}
 			}
@@ -680,7 +729,7 @@ func TestARepeatUnderAnyKeySparesBatchesFromAfterARestore(t *testing.T) {
 	})
 }
 
-// CK8. A repeat that names the epoch is finished, also after a narrowing that is lost or a salvage.
+// CK8. A repeat by position is finished, also after a narrowing that is lost or a salvage.
 func TestARepeatIsNotRefusedWithoutCause(t *testing.T) {
 	for name, goBack := range map[string]func(*story, cut){"loss": (*story).lose, "restore": (*story).restore, "salvage": (*story).lose} {
 		simtime.Test(t, func(t *testing.T) {
@@ -704,14 +753,14 @@ func TestARepeatIsNotRefusedWithoutCause(t *testing.T) {
 			n := s.do("delete", 1)
 			s.interrupts = false
 			goBack(s, to)
-			if err := s.insist(n); err != nil || len(s.batches()) > 0 {
+			if err := s.repeatByPositions(n); err != nil || len(s.batches()) > 0 {
 				t.Errorf("after a %s the repeat got %v, and left the batches %v", name, err, s.batches())
 			}
 		})
 	}
 }
 
-// SJ1. All that followed the backup is sent again in its old order, naming the epoch. In some runs a batch from after the call comes too soon.
+// SJ1. All that followed the backup is sent again in its old order, with new keys for removals. In some runs a batch from after the call comes too soon.
 func TestARestoreIsReplayedInItsOldOrder(t *testing.T) {
 	for _, call := range []string{"delete", "drop"} {
 		for _, tooSoon := range []bool{false, true} {
@@ -736,8 +785,9 @@ func TestARestoreIsReplayedInItsOldOrder(t *testing.T) {
 					}
 					return
 				}
+				clear(s.positions) // the replayed batches come after those
 				for n := range s.calls {
-					if err := s.insist(n); err != nil {
+					if err := s.redo(n); err != nil {
 						t.Errorf("%s %d got %v", s.calls[n], n, err)
 					}
 				}

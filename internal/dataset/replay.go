@@ -4,79 +4,85 @@ import (
 	"cmp"
 	"context"
 
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
-	"github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/idempotency"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
-// checkCopies is CheckLater for a delete that the home has, with that meaning.
-// If it spared an epoch's events there, so do its copies, whatever this try asks for.
-func (c *Client) checkCopies(ctx context.Context, d Deletion, record *shard.Delete, first writer.Result) error {
-	guard, err := c.GuardOf(ctx, record.Dataset)
-	if err == nil {
-		err = writer.TakeMeaning(record, first.Meaning)
-	}
-	if err != nil {
-		return err
-	}
-	home := record.LaterQuestion(0)
-	if guard.Epoch != 0 {
-		if _, err := shard.Ask(ctx, c.Log, c.Layout.Home(record.Dataset), &home); err != nil {
-			return err
-		}
-	}
-	record.Before, record.Acknowledged = home.Before, home.Acknowledged
-	switch {
-	case home.Before != 0 && (!guard.Active || guard.Epoch != home.Before):
-		return writer.ErrPeriodOver // blocks that have come since are not of that epoch
-	case d.Acknowledged == 0 && (home.Before != 0 || record.Epoch == 0 && guard.Active): // the shards then ask for the epoch
-		return nil
-	case guard.Epoch != 0 && !guard.Active && c.unlessCopied(ctx, *record, first, writer.ErrTakesLater) == nil:
-		return nil // it takes nothing more, so it must not wait for the shards that could date it
-	}
-	return c.CheckLater(ctx, guard, writer.Replay{Key: d.Key, KeyTime: d.KeyTime, Acknowledged: d.Acknowledged, Force: d.Force}, record)
-}
+// A delete or a drop under a key from before the last rollback gets its receipt if it is complete, and is refused otherwise.
 
-// earliestTry returns how long ago a call under a key can first have been made.
-func (c *Client) earliestTry(keyTime logtypes.Time) logtypes.Time {
-	return cmp.Or(keyTime, max(c.LogTime().Add(-max(c.KeyWindow, idempotency.CallKeyWindow)), 1))
-}
+var errReplayWithoutEpoch = apierr.New(apierr.KeyExpired, "this may be the repeat of a call that a restore or an accepted loss undid before the upgrade. "+
+	"If it is meant for all that is there now, send it again: either without a key, or under a new UUIDv7")
 
-// checkWithoutEpoch is for a rollback of cluster version 1, which began none. Only a delete's
-// verdict tells whether batches have followed that. So each shard gets one that is too late to count.
-func (c *Client) checkWithoutEpoch(ctx context.Context, id shard.DatasetID, key string) error {
+// checkKeyAge refuses a key that the home does not know, if its time shows that it may be from before the last rollback.
+func (c *Client) checkKeyAge(ctx context.Context, id shard.DatasetID, key string, keyTime logtypes.Time, guard shard.ReplayGuard) error {
 	if key == "" {
 		return nil
 	}
-	home := shard.AskMetadata{Dataset: id}
-	if at, err := shard.Ask(ctx, c.Log, c.Layout.Home(id), &home); err != nil || at.History() == 0 {
+	if guard.Epoch != 0 {
+		return c.CheckKeyTime(ctx, keyTime, guard, c.Layout.Home(id))
+	}
+	// A rollback of cluster version 1 began no epoch, and so gave senders no way to say that an opaque key is new.
+	var last shard.AskV1Rollback
+	_, err := shard.Ask(ctx, c.Log, c.Layout.Home(id), &last)
+	if last.At != 0 && last.At >= cmp.Or(keyTime, c.LogTime().Add(-max(c.KeyWindow, idempotency.CallKeyWindow))) {
+		return errReplayWithoutEpoch
+	}
+	return err
+}
+
+// recall returns the home's verdict on an earlier try under a delete's key, also if a salvage has brought that back.
+func (c *Client) recall(ctx context.Context, record *shard.Delete) (first writer.Result, known bool, err error) {
+	for _, q := range []*shard.AskDelete{record.Question(), record.SalvagedQuestion()} {
+		if _, err := shard.Ask(ctx, c.Log, c.Layout.Home(record.Dataset), q); err != nil || q.Known {
+			return writer.Result{Verdict: q.Verdict, Position: q.Verdict.First}, err == nil, err
+		}
+	}
+	return writer.Result{}, false, nil
+}
+
+// checkFirstTry refuses a delete that the home has lost, if another shard has kept it.
+func (c *Client) checkFirstTry(ctx context.Context, record *shard.Delete, guard shard.ReplayGuard) error {
+	if guard.Epoch == 0 || !record.Call.Independent {
+		return nil
+	}
+	ask := func(at logtypes.Shard) (extent uint32, _ error) {
+		q := shard.AskFirstTry{Dataset: record.Dataset, Key: record.Key, Where: record.Where, KeyWindow: c.KeyWindow}
+		if _, err := shard.Ask(ctx, c.Log, at, &q); err != nil || !q.Survived {
+			return q.Extent, err
+		}
+		return 0, writer.ErrEarlierEpoch
+	}
+	extent, err := ask(c.Layout.Home(record.Dataset))
+	if err != nil || extent == 0 {
 		return err
 	}
-	return c.probeResumed(ctx, id, c.Layout.ReadSet(id, max(home.Metadata.Span, 1)), c.earliestTry(clock.KeyTime(key)))
-}
-
-// checkCopiesWithoutEpoch is that for a delete, so that no shard refuses what the home, which is at a position, has taken.
-// A loss anywhere has left every shard on its guard.
-func (c *Client) checkCopiesWithoutEpoch(ctx context.Context, record *shard.Delete, shards []logtypes.Shard, home logtypes.Position) error {
-	if home.History() == 0 {
-		var last shard.AskV1Rollback
-		if _, err := shard.Ask(ctx, c.Log, shards[0], &last); err != nil || last.At < record.UnlessResumed {
-			return err
-		}
-	}
-	return c.probeResumed(ctx, record.Dataset, shards, record.UnlessResumed)
-}
-
-func (c *Client) probeResumed(ctx context.Context, id shard.DatasetID, shards []logtypes.Shard, since logtypes.Time) error {
-	probe := shard.Delete{Dataset: id, Where: "false", KeyWindow: c.KeyWindow, UnlessResumed: since}
-	probe.Call.Date = idempotency.Date{Earliest: 1, Latest: 1, Life: 1}
-	return writer.ForEach(shards, func(_ int, at logtypes.Shard) error {
-		result, err := c.Append(ctx, at, &probe)
-		if err == nil && result.Outcome == shard.Stale {
-			return writer.ErrReplayWithoutEpoch
-		}
+	return writer.ForEach(c.Layout.ReadSet(record.Dataset, extent)[1:], func(_ int, at logtypes.Shard) error {
+		_, err := ask(at)
 		return err
 	})
+}
+
+// finishKnown answers the repeat of a delete that the home has. It makes the missing copies unless the delete is from an earlier epoch.
+func (c *Client) finishKnown(ctx context.Context, record shard.Delete, home writer.Result) (writer.Positions, error) {
+	if home.Outcome != shard.Applied || home.Span <= 1 {
+		return c.FinishDelete(ctx, record, home, nil)
+	}
+	guard, err := c.GuardOf(ctx, record.Dataset)
+	isEarlier := home.Position < guard.Began
+	if err == nil && guard.Epoch != 0 && !isEarlier {
+		sparing := record.SparingQuestion()
+		_, err = shard.Ask(ctx, c.Log, c.Layout.Home(record.Dataset), sparing)
+		isEarlier = sparing.Known
+	}
+	if err != nil || !isEarlier {
+		return c.FinishDelete(ctx, record, home, err)
+	}
+	positions, err := c.ReceiptOfDelete(ctx, record, home)
+	if err == writer.ErrEarlierEpoch {
+		err = cmp.Or(writer.CheckReplay(ctx, guard, idempotency.Date{}), err)
+	}
+	return positions, err
 }

@@ -115,7 +115,7 @@ func TestARollbackOfVersionOneStillGuardsAgainstReplayedDeletes(t *testing.T) {
 // OPS15.
 func TestTwoRestoresOfOneBackupHaveOtherPositions(t *testing.T) {
 	start := func(seed string) logtypes.Position {
-		return rollback.Restore([]*shard.Machine{shard.NewMachine(shard.Layout{Shards: 1}, 0)}, shard.EpochFrom(seed), time.Hour)
+		return rollback.Restore([]*shard.Machine{shard.NewMachine(shard.Layout{Shards: 1}, 0)}, shard.Restoration{Epoch: shard.EpochFrom(seed), KeyWindow: time.Hour})
 	}
 	if start("one") == start("another") {
 		t.Errorf("both start at %d", start("one"))
@@ -238,7 +238,7 @@ func TestALostDeletesRepeatSparesWhatCameAfterTheRollback(t *testing.T) {
 		s.do("batch", 1)
 		lost := s.undo("delete", s.restore)
 		later := s.do("batch", 1)
-		s.wantLeft(s.insistWithTime(lost), later)
+		s.wantLeft(s.repeatByPositions(lost), later)
 	})
 }
 
@@ -274,7 +274,7 @@ func TestALostDeletesRepeatSparesShardsThatJoinedLater(t *testing.T) {
 		s.do("batch", 24)
 		s.lose(s.but(s.now(), 0, before))
 		want := after(lost, s.batches())
-		if err := s.insistWithTime(lost); err != nil || len(want) == 0 || !slices.Equal(s.batches(), want) {
+		if err := s.repeatByPositions(lost); err != nil || len(want) == 0 || !slices.Equal(s.batches(), want) {
 			s.t.Errorf("the repeat got %v, and left %v of %v", err, s.batches(), want)
 		}
 	})
@@ -293,7 +293,7 @@ func TestAKnownReplayThatNamesTheEpochTakesNoLaterBatch(t *testing.T) {
 					s.endReplays()
 				}
 				s.do("batch", 1)
-				if err := s.repeat(lost); err != writer.ErrTakesLater || len(s.batches()) != 2 {
+				if err := s.repeat(lost); err != writer.ErrEarlierEpoch || len(s.batches()) != 2 {
 					s.t.Errorf("the repeat of a %s got %v, and left %v (replays ended: %v)", call, err, s.batches(), ended)
 				}
 			})
@@ -355,24 +355,6 @@ func TestARollbackOfVersionOneStillGuardsAgainstReplayedDrops(t *testing.T) {
 		s.do("batch", 1)
 		if left := must(s.Unerased(t.Context(), id)); len(s.batches()) != 1 || len(left) > 0 {
 			t.Errorf("a new drop has left the batches %v and the deletes %v", s.batches(), left)
-		}
-	})
-}
-
-func TestARepeatFinishesADeleteThatLeftNoTraceInTheBackup(t *testing.T) {
-	var refusal error
-	datedStory(t, func(s *story) {
-		s.do("batch", 1)
-		lost := s.undo("delete", s.restore)
-		s.do("batch", 1)
-		refusal = s.insist(lost)
-		if refusal != nil && refusal != writer.ErrTakesLater {
-			s.t.Fatal(refusal)
-		}
-	})
-	isolate.ExpectFailure(t, "REV1", isolate.Limits{}, func(t *testing.T) {
-		if refusal != nil {
-			t.Error(refusal)
 		}
 	})
 }

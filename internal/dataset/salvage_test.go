@@ -233,10 +233,9 @@ func TestALostDeletesReplaySparesTheReplacementThatFollowedIt(t *testing.T) {
 		before := s.now()
 		time.Sleep(time.Minute)
 		deletion := s.do("delete", 1)
-		s.acknowledged[deletion] = logtypes.TimeOf(time.Now())
 		s.refresh(2)
 		s.lose(s.but(s.now(), 0, before))
-		if err := s.insist(deletion); !slices.Equal(s.batches(), []int{2}) {
+		if err := s.repeatByPositions(deletion); err != nil || !slices.Equal(s.batches(), []int{2}) {
 			t.Errorf("got %v, and the batches %v", err, s.batches())
 		}
 	})

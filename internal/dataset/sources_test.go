@@ -239,7 +239,7 @@ func TestAfterARestoreSourcesHaveTheOffsetsThatAreHeld(t *testing.T) {
 				}
 				machines = append(machines, m)
 			}
-			rollback.Restore(machines, 1, time.Hour)
+			rollback.Restore(machines, shard.Restoration{Epoch: 1, KeyWindow: time.Hour, KeepsLineage: true})
 			checkSources(t, machines, true)
 		}
 	}

@@ -14,52 +14,6 @@ import (
 	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
-// RCV1.
-func TestFinishingALostDeletesRepeatSparesLaterEvents(t *testing.T) {
-	for _, how := range []string{"as it began", "without acknowledged", "after the period"} {
-		simtime.Test(t, func(t *testing.T) {
-			s := newStory(t)
-			s.widen(4)
-			s.do("batch", 24)
-			before := s.now()
-			lost := s.do("delete", 1)
-			s.acknowledged[lost] = logtypes.TimeOf(time.Now())
-			s.restore(before)
-			s.do("batch", 24)
-			later := after(lost, s.batches())
-			s.logs.SetHook(func(_ context.Context, call logtest.Call) error {
-				r, _ := shard.Decode(call.Record)
-				if d, ok := r.(*shard.Delete); ok && d.Origin != 0 {
-					return log.ErrUnavailable
-				}
-				return nil
-			})
-			if s.insist(lost) == nil {
-				t.Fatal("the copies were not held up")
-			}
-			s.logs.SetHook(nil)
-			endReplays := func() { must(0, s.cluster().EndReplays(t.Context(), writer.NamedEpoch(s.inEpoch()))) }
-			s.named[lost] = 0
-			switch how {
-			case "without acknowledged":
-				s.acknowledged[lost] = 0
-			case "after the period":
-				endReplays()
-				if err := s.repeat(lost); err != writer.ErrPeriodOver || !slices.Equal(after(lost, s.batches()), later) {
-					t.Errorf("%s it got %v, and left %v", how, err, s.batches())
-				}
-				return
-			}
-			for range 2 { // once it is finished, the period no longer matters
-				if err := s.repeat(lost); err != nil || !slices.Equal(s.batches(), later) {
-					t.Errorf("%s it got %v, and left %v", how, err, s.batches())
-				}
-				endReplays()
-			}
-		})
-	}
-}
-
 func TestAFinishedRepeatIsAnsweredAfterThePeriod(t *testing.T) {
 	for _, width := range []shard.Width{1, 2} {
 		for _, next := range []string{"batch", "drop"} {
@@ -69,16 +23,15 @@ func TestAFinishedRepeatIsAnsweredAfterThePeriod(t *testing.T) {
 				s.do("batch", 6)
 				before := s.now()
 				lost := s.do("delete", 1)
-				s.acknowledged[lost] = logtypes.TimeOf(time.Now())
 				goBack(before)
 				s.do("batch", 6)
-				must(0, s.insist(lost))
-				must(0, s.cluster().EndReplays(s.t.Context(), s.named[lost]))
+				must(0, s.repeatByPositions(lost))
+				s.endReplays()
 				s.widen(4)
 				s.do(next, 1)
 				s.do("batch", 6)
 				want := s.batches()
-				if err := s.repeat(lost); err != nil || !slices.Equal(s.batches(), want) {
+				if err := s.repeatByPositions(lost); err != nil || !slices.Equal(s.batches(), want) {
 					s.t.Errorf("at width %d, after a %s, it got %v, and left %v of %v", width, next, err, s.batches(), want)
 				}
 			})
@@ -91,12 +44,11 @@ func TestARepeatInAShardThatLostNothingRefusesNoOtherBatch(t *testing.T) {
 	simtime.Test(t, func(t *testing.T) {
 		s := newStory(t)
 		s.do("batch of ann", 1)
-		s.do("delete of ann", 1)
+		kept := s.do("delete of ann", 1)
 		before := s.now()
 		must(s.Append(t.Context(), s.Layout.Partition(id, 1), &shard.Pin{Reader: "lost"}))
 		s.lose(before)
-		s.acknowledged[len(s.calls)] = logtypes.TimeOf(time.Now())
-		s.do("delete of ann", 1)
+		must(0, s.repeatByPositions(kept))
 		if n := s.do("batch of bob", 1); s.named[n] != 0 {
 			t.Error("a batch that no delete matches needed the epoch")
 		}
@@ -146,14 +98,58 @@ func TestALostDeleteIsRepeatedOverMergedBlocksOfVersionTwo(t *testing.T) {
 		upgrade()
 		before := s.now()
 		lost := s.do("delete", 1)
-		s.acknowledged[lost] = logtypes.TimeOf(time.Now())
 		goBack(before)
 		time.Sleep(time.Minute)
 		blocks := s.catalog(ctx, home).Dataset(id).Blocks
 		output := shard.Upload{Blob: must(s.NewBlob(ctx, home, 0)), Rows: 1}
 		must(0, s.Step(ctx, home, &shard.Compaction{Dataset: id, Stamp: s.now()[home], Inputs: []shard.BlockID{blocks[0].ID, blocks[1].ID}, Outputs: []shard.Upload{output}}))
-		if err := s.insist(lost); err != nil || len(s.batches()) != 0 {
+		if err := s.repeatByPositions(lost); err != nil || len(s.batches()) != 0 {
 			s.t.Errorf("the repeat got %v, and left %v", err, s.batches())
 		}
+	})
+}
+
+// RCV1.
+func TestFinishingALostDeletesRepeatSparesLaterEvents(t *testing.T) {
+	for _, endsPeriod := range []bool{false, true} {
+		eachRollback(t, func(s *story, goBack func(cut)) {
+			s.widen(4)
+			s.do("batch", 24)
+			lost := s.undo("delete", goBack)
+			s.do("batch", 24)
+			s.logs.SetHook(func(_ context.Context, call logtest.Call) error {
+				if isCopyOfDelete(call) {
+					return log.ErrUnavailable
+				}
+				return nil
+			})
+			if s.repeatByPositions(lost) == nil {
+				s.t.Fatal("the copies were not held up")
+			}
+			s.logs.SetHook(nil)
+			if endsPeriod {
+				s.endReplays()
+				s.do("batch", 8)
+			}
+			later := after(lost, s.batches())
+			for range 2 {
+				s.wantLeft(s.repeatByPositions(lost), later...)
+			}
+		})
+	}
+}
+
+// Cluster version 3 began a repeat by time in the home. A copy without its Before would take the later batches.
+func TestARepeatByTimeFromBeforeTheUpgradeIsNotFinishedByItsKey(t *testing.T) {
+	plainStory(t, func(s *story) {
+		s.widen(2)
+		s.undo("batch", s.restore)
+		s.do("batch", 8)
+		n, epoch := len(s.calls), writer.NamedEpoch(s.inEpoch())
+		s.calls = append(s.calls, "delete")
+		must(0, s.Step(s.t.Context(), s.Layout.Home(id), &shard.Delete{
+			Dataset: id, Where: "true", Meaning: shard.Meaning{Dialect: 5}, Key: shard.KeyOf(s.keyOf(n)), KeyWindow: s.KeyWindow, WholeHash: true, Epoch: epoch, Before: epoch,
+		}))
+		s.wantRefused(n)
 	})
 }

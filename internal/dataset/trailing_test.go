@@ -9,7 +9,6 @@ import (
 	"github.com/lanternwatch/shardlog/internal/clock/clocktest"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/writer"
-	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // holdStamps keeps the stamps at a time, as after a stop or a restore.
@@ -25,9 +24,7 @@ func TestAReplayTakesNoSurvivingBatchWhoseStampTrailed(t *testing.T) {
 		s.widen(4)
 		s.do("batch", 24)
 		s.lose(s.but(s.now(), 0, before))
-		s.wantRefused(lost, writer.ErrTakesLater)
-		s.acknowledged[lost] = s.made[lost]
-		s.wantRefused(lost, writer.ErrMixed)
+		s.wantExactRepeat(lost)
 	})
 }
 
@@ -37,7 +34,7 @@ func TestAReplayTakesEarlierBatchesWhoseStampsTrailed(t *testing.T) {
 		s.holdStamps(time.Now())
 		s.do("batch", 12)
 		lost := s.undo("delete", goBack)
-		s.wantLeft(s.insist(lost))
+		s.wantExactRepeat(lost)
 	})
 }
 
@@ -50,7 +47,7 @@ func TestAReplayTakesNoFinishedReplacementWhoseStampTrailed(t *testing.T) {
 		lost := s.do("delete", 1)
 		s.refresh(2)
 		s.lose(s.but(s.now(), 0, before))
-		s.wantRefused(lost, writer.ErrTakesLater)
+		s.wantExactRepeat(lost)
 	})
 }
 
@@ -65,7 +62,7 @@ func TestAReplayTakesNoBatchFromBeforeFinalizeWhoseStampTrailed(t *testing.T) {
 		s.holdStamps(then)
 		s.do("batch", 1)
 		upgrade()
-		s.wantRefused(lost, writer.ErrTakesLater)
+		s.wantRefused(lost)
 	})
 }
 
@@ -81,7 +78,7 @@ func TestAReplayForgetsNoSourceThatResumedWhileStampsTrailed(t *testing.T) {
 		goBack(before)
 		s.holdStamps(then)
 		sendNext(s.inEpoch(), s.Client, 0)
-		if err := s.forget(0, key); err != writer.ErrForgetsLater {
+		if err := s.forget(0, key); err != writer.ErrEarlierEpoch {
 			s.t.Errorf("the replay got %v", err)
 		}
 	})
@@ -97,7 +94,7 @@ func TestAReplayIsRefusedAfterAPeriodThatEndedWhileStampsTrailed(t *testing.T) {
 			s.holdStamps(then)
 			s.do("batch", 1)
 			s.endReplays()
-			s.wantRefused(lost, writer.ErrTakesLater)
+			s.wantRefused(lost)
 			s.do(call, 1)
 		})
 	}
@@ -128,26 +125,25 @@ func (s *story) saveAtOnce() {
 
 func TestAReplayTakesNoBatchWhoseStampTrailedALittle(t *testing.T) {
 	datedStory(t, func(s *story) {
-		s.wantRefused(s.loseDeleteJustBefore(s.saveAtOnce), writer.ErrTakesLater)
+		s.wantExactRepeat(s.loseDeleteJustBefore(s.saveAtOnce))
 	})
 }
 
 func TestAReplayTakesNoFinishedReplacementWhoseStampTrailedALittle(t *testing.T) {
 	datedStory(t, func(s *story) {
-		s.wantRefused(s.loseDeleteJustBefore(func() {
+		s.wantExactRepeat(s.loseDeleteJustBefore(func() {
 			s.made[1] = logtypes.TimeOf(time.Now().Add(9 * time.Second)) // refresh waits for ten
 			s.refresh(2)
-		}), writer.ErrTakesLater)
+		}))
 	})
 }
 
+// LST5.
 func TestAReplayTakesNoBatchFromBeforeFinalizeWhoseStampTrailedALittle(t *testing.T) {
-	isolate.ExpectFailure(t, "LST5", isolate.Limits{}, func(t *testing.T) {
-		datedStory(t, func(s *story) {
-			upgrade := s.writeVersionTwo()
-			lost := s.loseDeleteJustBefore(s.saveAtOnce)
-			upgrade()
-			s.wantRefused(lost, writer.ErrTakesLater)
-		})
+	datedStory(t, func(s *story) {
+		upgrade := s.writeVersionTwo()
+		lost := s.loseDeleteJustBefore(s.saveAtOnce)
+		upgrade()
+		s.wantRefused(lost)
 	})
 }

@@ -22,9 +22,9 @@ func (l versionTwoLog) Append(ctx context.Context, to logtypes.Shard, encoded []
 	case *shard.Delete:
 		r.VoidFrom = 0
 	case *shard.BeginEpoch:
-		r.Now = 0
+		r.Now, r.HasLostKeys = 0, false
 	case *shard.Resume:
-		r.BoundsPlain = false
+		r.BoundsPlain, r.MarksBlocks = false, false
 	}
 	return l.Log.Append(ctx, to, shard.Encode(record))
 }

@@ -63,7 +63,7 @@ type Deletion struct {
 	// Force accepts a condition that names fields or types which the dataset has not had.
 	Force bool
 	// The rest are as in dataset.Deletion.
-	Acknowledged logtypes.Time
+	Positions    map[logtypes.Shard]logtypes.Position
 	Rehearse     func(context.Context, shard.Meaning) error
 	WasRehearsed func(shard.Meaning)
 	Count        func(ctx context.Context, where string, meaning shard.Meaning) (int64, error)
@@ -80,7 +80,7 @@ func (n *Node) Delete(ctx context.Context, t Tenant, d Deletion) (map[logtypes.S
 	defer cancel()
 	positions, err := n.datasets.Delete(ctx, id, dataset.Deletion{
 		Where: d.Where, Key: d.Key, KeyTime: clock.KeyTime(d.Key), Force: d.Force, Caller: t.TokenID, Limits: n.cfg.Limits(t.ID),
-		Acknowledged: d.Acknowledged, Rehearse: d.Rehearse, WasRehearsed: d.WasRehearsed, Count: d.Count, CountInDoubt: d.CountInDoubt,
+		Positions: d.Positions, Rehearse: d.Rehearse, WasRehearsed: d.WasRehearsed, Count: d.Count, CountInDoubt: d.CountInDoubt,
 		Charge: func() (func(), error) {
 			return func() { n.Refund(t, quota.DeletesPerSecond, 1) }, n.Take(t, quota.DeletesPerSecond, 1)
 		},
@@ -128,7 +128,7 @@ func (n *Node) Drop(ctx context.Context, t Tenant, name string) error {
 	return classify(n.datasets.AwaitSourcesRestart(ctx, id))
 }
 
-// CheckTenantDrop refuses the replay of a tenant's drop that would take later events.
+// CheckTenantDrop refuses a tenant's drop under a key from before the last rollback.
 func (n *Node) CheckTenantDrop(ctx context.Context, tenant shard.TenantID, guard shard.ReplayGuard) error {
 	ctx, cancel := context.WithTimeout(ctx, manageTimeout)
 	defer cancel()

@@ -153,7 +153,7 @@ func eachDir(nodes []cluster.Node, do func(dir string) error) (err error) {
 func PlanRestore(file *cluster.File, m *backup.Manifest) {
 	file.Shards, file.KeyWindow = m.Shards, m.KeyWindow
 	m.AdmitAdmin(file)
-	file.Restores = &cluster.Backup{Number: m.Number, Run: m.Run, Build: version.Current().Version}
+	file.Restores = &cluster.Backup{Number: m.Number, Run: m.Run, Build: version.Current().Version, Planned: time.Now().UTC()}
 }
 
 // RestoreHost fills the empty folders of a host's founders from the backup that the cluster file

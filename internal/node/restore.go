@@ -13,6 +13,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/backup"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/blob/blobserver"
 	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/control"
@@ -81,7 +82,13 @@ func FormatFrom(ctx context.Context, file *cluster.File, nodes []cluster.Node, f
 	}
 	// The new cluster's id is random, and every host has it.
 	epoch := shard.EpochFrom(file.ID)
-	start := rollback.Restore(machines, epoch, time.Duration(file.KeyWindow))
+	restoration := shard.Restoration{Epoch: epoch, KeyWindow: time.Duration(file.KeyWindow), KeepsLineage: max(file.ClusterVersion, tenants.ClusterVersion) >= version.V4}
+	if file.Restores == nil { // this process fills every folder, so no other host must reach the same time
+		restoration.Time = logtypes.TimeOf(time.Now())
+	} else {
+		restoration.Time = logtypes.TimeOf(file.Restores.Planned)
+	}
+	start := rollback.Restore(machines, restoration)
 	initial := func(s logtypes.Shard) log.Initial {
 		if s == logtypes.Control {
 			return log.Initial{Position: m.Control, Machine: tenants}

@@ -35,6 +35,8 @@ type Cluster struct {
 	ClusterVersion func() version.Cluster
 }
 
+func (c *Cluster) hasV4() bool { return c.ClusterVersion == nil || c.ClusterVersion() >= version.V4 }
+
 var errOvertaken = errors.New("overtaken by another recovery")
 
 // append is for a record that can fail only by being overtaken.
@@ -83,18 +85,19 @@ func (c *Cluster) survey(ctx context.Context) ([]shard.AskRoutes, []*plan.Datase
 }
 
 // readKeys gathers all pages of what some shards remember of a dataset that is to have a width.
-func readKeys(id shard.DatasetID, w shard.Width, shards []logtypes.Shard, ask func(logtypes.Shard, shard.Question) error) ([]plan.Keys, error) {
+// homeLosses are as in shard.AskStrayReceipts.
+func readKeys(id shard.DatasetID, w shard.Width, homeLosses []shard.Loss, shards []logtypes.Shard, ask func(logtypes.Shard, shard.Question) error) ([]plan.Keys, error) {
 	keys := make([]plan.Keys, len(shards))
 	return keys, each(shards, shardsAtOnce, func(i int, s logtypes.Shard) error {
 		k := &keys[i]
 		k.Shard = s
 		for cursor, more := uint64(0), true; more; more = cursor != 0 {
-			q := shard.AskStrayReceipts{Dataset: id, Width: w, Cursor: cursor}
+			q := shard.AskStrayReceipts{Dataset: id, Width: w, Cursor: cursor, HomeLosses: homeLosses}
 			if err := ask(s, &q); err != nil {
 				return err
 			}
 			k.Receipts, k.Horizon, k.Keyless, cursor = append(k.Receipts, q.Receipts...), q.Horizon, q.Keyless, q.Next
-			k.Tables = append(k.Tables, q.Tables...)
+			k.Tables, k.LostDeletes = append(k.Tables, q.Tables...), append(k.LostDeletes, q.LostDeletes...)
 		}
 		for cursor, more := (shard.Key{}), true; more; more = cursor != (shard.Key{}) {
 			q := shard.AskSources{Dataset: id, Cursor: cursor}

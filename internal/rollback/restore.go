@@ -2,7 +2,6 @@ package rollback
 
 import (
 	"slices"
-	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/rollback/plan"
@@ -21,14 +20,14 @@ const historyStride = 1024
 // Positions skip to a new history. A shard may remember a delete that its home's snapshot is
 // too early for, by its position in the home. If the home used that position again, for a new
 // delete, the shard would take it for a repeat and not apply it.
-func Restore(machines []*shard.Machine, epoch shard.Epoch, keyWindow time.Duration) logtypes.Position {
+func Restore(machines []*shard.Machine, r shard.Restoration) logtypes.Position {
 	layout, parts := shard.Layout{Shards: uint32(len(machines))}, make([][]shard.Part, len(machines))
 	holders := map[shard.DatasetID][]logtypes.Shard{}
 	var start logtypes.Position
 	var now logtypes.Time
 	for s, m := range machines {
 		position, stamp := m.Position()
-		start, now, parts[s] = max(start, logtypes.StartOfHistory(position.History()+1+uint64(epoch-1)%historyStride)), max(now, stamp), m.Parts()
+		start, now, parts[s] = max(start, logtypes.StartOfHistory(position.History()+1+uint64(r.Epoch-1)%historyStride)), max(now, stamp), m.Parts()
 		for _, part := range parts[s] {
 			holders[part.Dataset] = append(holders[part.Dataset], logtypes.Shard(s))
 		}
@@ -41,12 +40,13 @@ func Restore(machines []*shard.Machine, epoch shard.Epoch, keyWindow time.Durati
 		metadata := d.AfterRestore()
 		shards := slices.Concat(holders[d.ID], layout.ReadSet(d.ID, metadata.Span))
 		slices.Sort(shards)
-		keys, _ := readKeys(d.ID, metadata.Route.To, slices.Compact(shards), func(s logtypes.Shard, q shard.Question) error {
+		homeLosses := losses(layout.Home(d.ID))
+		keys, _ := readKeys(d.ID, metadata.Route.To, homeLosses, slices.Compact(shards), func(s logtypes.Shard, q shard.Question) error {
 			machines[s].Answer(q)
 			return nil
 		})
 		for s, step := range d.Steps(metadata, keys, losses) {
-			step.HomeLosses = losses(layout.Home(d.ID))
+			step.HomeLosses, step.KeyWindow = homeLosses, r.KeyWindow
 			machines[s].ReconcileSnapshot(&step.Reconcile, &step.Sources, start, now)
 		}
 		if metadata.Exists {
@@ -54,7 +54,7 @@ func Restore(machines []*shard.Machine, epoch shard.Epoch, keyWindow time.Durati
 		}
 	}
 	for _, m := range machines {
-		m.StartHistory(start, epoch, keyWindow)
+		m.StartHistory(start, r)
 	}
 	return start
 }

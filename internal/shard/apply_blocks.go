@@ -51,7 +51,7 @@ func (c *Catalog) ingest(d *Dataset, u Upload, fields []Field) {
 // addBlock may append in place, since no snapshot reaches past the old length.
 func (c *Catalog) addBlock(d *Dataset, u Upload, stamp logtypes.Position) {
 	c.lastBlock++
-	d.Blocks = append(d.Blocks, &Block{Upload: u, ID: c.lastBlock, Stamp: stamp, Added: c.Time})
+	d.Blocks = append(d.Blocks, &Block{Upload: u, ID: c.lastBlock, Stamp: stamp, Added: c.Time, History: c.history})
 }
 
 // removeBlocks turns the blocks that drop picks into garbage, and returns them.
@@ -128,8 +128,9 @@ func (r *Compaction) apply(c *Catalog) Verdict {
 		}
 	}
 	vintage, sameEpoch := d.vintageOf(r.Inputs)
+	history, sameHistory := d.historyOf(r.Inputs)
 	switch {
-	case !sameEpoch:
+	case !sameEpoch || !sameHistory:
 		v.Outcome = Stale
 	case taken || live == 0:
 		// With no live input the shard may have left the read set as empty.
@@ -140,7 +141,8 @@ func (r *Compaction) apply(c *Catalog) Verdict {
 		c.removeListed(d, r.Inputs)
 		for _, u := range r.Outputs {
 			c.addBlock(d, u, r.Stamp)
-			d.Blocks[len(d.Blocks)-1].Vintage = vintage
+			output := d.Blocks[len(d.Blocks)-1]
+			output.Vintage, output.History = vintage, history
 		}
 		if slices.ContainsFunc(d.Blocks[len(d.Blocks)-len(r.Outputs):], d.WhollyHidden) {
 			firstOutput := d.Blocks[len(d.Blocks)-len(r.Outputs)].ID

@@ -57,7 +57,7 @@ func (a *Arrivals) follow(record Record, e logtypes.Entry) (added *Block, _ erro
 	switch r := record.(type) {
 	case *Data:
 		if r.Dataset == a.Dataset {
-			added, a.hasBlocks = &Block{Upload: r.Block, Stamp: e.Position, Added: e.Time, Vintage: r.vintage()}, true
+			added, a.hasBlocks = &Block{Upload: r.Block, Stamp: e.Position, Added: e.Time, Vintage: r.vintage(), History: e.Position.History()}, true
 		}
 	case *Delete:
 		a.hide(r.Dataset, r.Predicate(e.Position, e.Time))

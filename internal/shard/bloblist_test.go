@@ -46,7 +46,7 @@ func TestStoredHistoryOfLists(t *testing.T) {
 
 	// A cluster that is restored from a backup begins with version zero.
 	h.last = logtypes.StartOfHistory(1)
-	restored.StartHistory(h.last, 1, window)
+	restored.StartHistory(h.last, Restoration{Epoch: 1, KeyWindow: window})
 	restored.guard = ReplayGuard{} // only the list is to judge the next batch
 	h.add(home, Applied, data(keyIn(2), 0))
 }

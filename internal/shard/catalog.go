@@ -99,6 +99,8 @@ type Catalog struct {
 	textHastened logtypes.Time
 	// purged says when the shard last gave up a dataset of each dropped tenant. The control log may lose that drop.
 	purged map[TenantID]logtypes.Time
+	// history is that of the log's positions since its last rollback under cluster version 4, or zero.
+	history uint64
 	// holds are ascending, and do not overlap.
 	holds []CollectionHold
 	// reported is set only during ReplayEffects. It is no part of the state.

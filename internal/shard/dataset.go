@@ -36,6 +36,8 @@ type Block struct {
 	// Vector is nil until the block has been searched for a delete's rows.
 	Vector  *Vector
 	Vintage Vintage
+	// History is the Catalog's when the block's events were saved: see rollback_lineage.go.
+	History uint64
 }
 
 // DescribeTimes gives the times of the block's events exactly, for an operator who must delete just those.

@@ -33,8 +33,10 @@ type Predicate struct {
 	Origin logtypes.Position
 	// Announced is the position of the delete's announcement, if it had one.
 	Announced logtypes.Position
-	// Before is as in Delete.
-	Before Epoch
+	// Before, Repeat and BeforeHistory are as in Delete.
+	Before        Epoch
+	Repeat        bool
+	BeforeHistory uint64
 }
 
 // Predicate returns the delete as a shard keeps it, given its record's position and time, but
@@ -45,7 +47,7 @@ func (r *Delete) Predicate(at logtypes.Position, created logtypes.Time) Predicat
 		p.Origin = cmp.Or(r.Origin, at)
 	}
 	if r.Before != 0 {
-		p.Before, p.Covers = r.Before, Interval{}
+		p.Before, p.Repeat, p.BeforeHistory, p.Covers = r.Before, r.Repeat, r.BeforeHistory, Interval{}
 	}
 	return p
 }
@@ -118,11 +120,11 @@ func (m *Machine) delete(r *Delete) Verdict {
 	if outcome := m.guard.Judge(r.Epoch, r.Call.Date); outcome != Applied && r.DropVersion == 0 && !outdated {
 		return void(outcome)
 	}
-	if m.isSuperseded(r) || m.mayBeRepeated(r) {
+	if m.isSuperseded(r) || m.mayBeRepeated(r) || r.Repeat && r.Before != m.guard.Epoch {
 		return void(Late)
 	}
-	needless := false
-	if r.Before != 0 {
+	needless, byTime := false, r.Before != 0 && !r.Repeat
+	if byTime {
 		needless, _ = m.isPast(r.LaterQuestion(r.Acknowledged))
 	}
 	v := m.judgeCall(&r.Call, func() Verdict {
@@ -146,7 +148,7 @@ func (m *Machine) delete(r *Delete) Verdict {
 		if r.ByKey {
 			mem.deletes.Add(Receipt{Key: r.callersKey(), Content: uint64(r.Origin), Position: c.Position, Kept: max(r.Call.WindowStart(c.Time), r.KeyTime)})
 		}
-		if r.Before != 0 {
+		if byTime {
 			mem.deletes.Add(Receipt{Key: sparingKey(key), Content: uint64(r.Before), Tail: sparingTail(r.Acknowledged, needless), Position: c.Position, Kept: max(r.Call.WindowStart(c.Time), r.KeyTime)})
 		}
 		if r.Origin == 0 {

@@ -64,7 +64,7 @@ func (d *Dataset) retireDeletes(at logtypes.Position) {
 		p := d.Deletes[0]
 		d.forgotten, d.Deletes = p.Position, d.Deletes[1:]
 		if p.Meaning.Dialect != 0 {
-			p.Announced, p.Before = 0, 0 // nothing is searched for it any more
+			p.Announced, p.Before, p.Repeat, p.BeforeHistory = 0, 0, false, 0 // nothing is searched for it any more
 			d.Retired = append(d.Retired, Retired{p, at})
 		}
 	}

@@ -150,6 +150,13 @@ package shard
 //   - 226 and 227, in ForgetEnds, from version 3: Empty. They set and clear the rule's flag that people are to be told again
 //     after a rollback. That is 2 among its flags in section 120, and 4 in a reply.
 //   - 102, in Salvage, from version 3 as are the next five: Nothing. The datasets keep their retired deletes.
+//   - 160, in Delete; dataset; catalog; Resume, from version 4: A flag and the history from which blocks are spared; the history
+//     of each block, and those two for each delete; the history of new blocks; nothing, and it sets that. A Compaction of
+//     blocks of several histories is void (`Stale`).
+//   - 161, in snapshot, from version 4: The gaps that restores have left, what datasets have regained of those, and the
+//     histories that blocks are marked with, laid out in `rollback_lineage.go`.
+//   - 162, in Reconcile; AskStrayReceipts; BeginEpoch and snapshot, from version 4: The key window and the keys of the deletes
+//     that the home has lost; those keys; nothing, and the homes have been given them.
 //   - 180, in Collected; catalog: Nothing. The text that it drops goes by the shortest erase_within; when that last was.
 //   - 181, in Purge; catalog: Nothing. It is as 180, and the shard notes the tenant; each such tenant, and the time.
 //   - 182, in AskRecentKeys; a checkpoint's trailer: Nothing; for each dataset, its calls' keys and its deletes' receipts.

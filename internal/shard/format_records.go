@@ -133,6 +133,10 @@ func (r *Delete) code(c *codec.Codec) {
 			codec.Number(c, &r.Before)
 			codec.Signed(c, &r.Acknowledged)
 		}),
+		codec.Optional(tagLineage, r.Repeat, func(c *codec.Codec) {
+			c.Flag(&r.Repeat)
+			codec.Number(c, &r.BeforeHistory)
+		}),
 	))...)
 }
 

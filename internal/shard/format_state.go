@@ -65,7 +65,7 @@ func (d *Dataset) sections() []codec.Section {
 			})
 		}),
 		codec.Optional(tagHastened, d.Hastened != 0, func(c *codec.Codec) { codec.Number(c, &d.Hastened) }),
-		d.doubtedFieldsSection(), d.vintageSection(), d.originSection(),
+		d.doubtedFieldsSection(), d.vintageSection(), d.historySection(), d.originSection(),
 		codec.Optional(tagEmptiedBy, d.emptiedBy != 0, func(c *codec.Codec) { codec.Number(c, &d.emptiedBy) }),
 	)
 	return codec.ByTag(append(append(all, d.vectorSections()...), d.sliceSection(), d.sources.section(), incarnationsSection(&d.sources.byKey), d.sources.ends.section(), patchworksSection(&d.sources.byKey), sharpSection(&d.sources.byKey)))
@@ -141,6 +141,7 @@ func (cat *Catalog) sections() []codec.Section {
 			codec.Signed(c, &cat.textBound)
 		}),
 		codec.Optional(tagHolds, len(cat.holds) > 0, func(c *codec.Codec) { codeHolds(c, &cat.holds) }),
+		codec.Optional(tagLineage, cat.history != 0, func(c *codec.Codec) { codec.Number(c, &cat.history) }),
 		timeSection(tagAfterDrop, &cat.textHastened),
 		codec.Optional(tagPurged, len(cat.purged) > 0, func(c *codec.Codec) {
 			codec.Table(c, &cat.purged, cmp.Compare, func(c *codec.Codec, tenant *TenantID, at *logtypes.Time) {

@@ -96,6 +96,7 @@ var kinds = [256]kindInfo{
 	149: question[AskCall](),
 	150: question[AskRecentKeys](),
 	152: question[AskRequiredList](),
+	160: question[AskStanding](),
 	171: question[AskGuard](),
 	172: question[AskConditions](),
 	173: question[AskLater](),

@@ -181,6 +181,7 @@ func (m *Machine) judge(record Record) Verdict {
 		delete(m.audits, r.Dataset)
 		delete(m.pastTables, r.Dataset)
 		m.reconciliation.Salvaged = without(m.reconciliation.Salvaged, func(s Salvaged) bool { return s.Dataset == r.Dataset })
+		m.lineage.regained = without(m.lineage.regained, func(s Salvaged) bool { return s.Dataset == r.Dataset })
 	case *Mark:
 		v := r.apply(c)
 		v.Keys = keyDigest(m.memories)

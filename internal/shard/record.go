@@ -53,7 +53,7 @@ type Data struct {
 	Clearance Clearance
 	// Replaces is set if the block takes the place of all the dataset's events: see replace.go.
 	Replaces *Replacement
-	// Vintage is the block's. Only cluster version 2 leaves it nil.
+	// Vintage is the block's. Only cluster version 3 sets it.
 	Vintage *Vintage
 }
 
@@ -117,11 +117,15 @@ type Delete struct {
 	UnlessAfter logtypes.Position
 	// Epoch is the one that the request named, or zero.
 	Epoch Epoch
-	// Before is set in the replay of a delete that was acknowledged before that epoch: see rollback_replay.go. Covers then counts for nothing.
+	// Before is set in the repeat of a delete that was acknowledged before that epoch. It spares some blocks, so Covers counts for nothing.
 	Before Epoch
-	// Acknowledged goes with Before, if the caller gave the time of the first answer.
+	// Repeat is set if that repeat goes by position. It hides rows only in blocks whose History is below BeforeHistory,
+	// which differs between shards, and it is Late in any other epoch than Before: see rollback_lineage.go.
+	Repeat        bool
+	BeforeHistory uint64
+	// Acknowledged is only in stored records, which have Before without Repeat: see rollback_replay.go.
 	Acknowledged logtypes.Time
-	// UnlessResumed is the earliest that its first try can have been. It matters only after a rollback of cluster version 1: see rollback_v1.go.
+	// UnlessResumed is only in stored records: see rollback_v1.go.
 	UnlessResumed logtypes.Time
 	// RenewsSpan has the home shard remember a span that the delete inherits for the delete's own life: see
 	// rememberKeyless. Only earlier builds left it out of a delete without a key.

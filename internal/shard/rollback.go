@@ -14,8 +14,11 @@ type rollbacks struct {
 	guard   ReplayGuard
 	// removedInAbsence has the position of each dataset's last NoteRemoval. It is empty outside a replay period.
 	removedInAbsence map[DatasetID]logtypes.Position
-	// epochBegunBy is the Now of the BeginEpoch that began the guard's epoch, if one did.
+	// epochBegunBy is when the guard's epoch began, or zero if the build that began it kept no time.
 	epochBegunBy logtypes.Time
+	// hasLostKeys is set if the rollback that began the epoch gave each home the keys of the deletes that it had lost.
+	hasLostKeys bool
+	lineage     lineage
 	// Only stored records add to v1Hold and v1Rollbacks: see rollback_v1.go.
 	v1Hold      v1Hold
 	v1Rollbacks []v1Rollback
@@ -40,5 +43,6 @@ func (m *Machine) brokenRollbackInvariant() string {
 func (m *Machine) rollbackSections() []codec.Section {
 	return append(m.rollbackV1Sections(), m.reconciliation.section(), lossesSection(&m.reconciliation.homeLosses),
 		m.salvageSection(), codec.Optional(tagEpoch, m.guard.Epoch != 0, m.guard.code),
-		codec.Optional(tagRemovedInAbsence, len(m.removedInAbsence) > 0, m.codeRemovedInAbsence), timeSection(tagVintage, &m.epochBegunBy))
+		codec.Optional(tagRemovedInAbsence, len(m.removedInAbsence) > 0, m.codeRemovedInAbsence), timeSection(tagVintage, &m.epochBegunBy),
+		m.lineage.section(), codec.FlagSection(tagLostDeletes, &m.hasLostKeys))
 }

@@ -100,6 +100,8 @@ type BeginEpoch struct {
 	KeyWindow time.Duration
 	// Now is the agreed time, by which the loss had been accepted. It needs cluster version 3.
 	Now logtypes.Time
+	// HasLostKeys says that the round has sent Reconcile.LostDeletes. It needs cluster version 4.
+	HasLostKeys bool
 }
 
 func (r *BeginEpoch) judgeRound(m *Machine) Outcome {
@@ -109,7 +111,7 @@ func (r *BeginEpoch) judgeRound(m *Machine) Outcome {
 		return Stale
 	default:
 		m.beginEpoch(r.Epoch, r.Round, r.KeyWindow)
-		m.epochBegunBy = r.Now
+		m.epochBegunBy, m.hasLostKeys = r.Now, r.HasLostKeys
 	}
 	return Applied
 }
@@ -267,7 +269,7 @@ func (r *BeginEpoch) code(c *codec.Codec) {
 	codec.Number(c, &r.Epoch)
 	codec.Signed(c, &r.KeyWindow)
 	c.Require(r.Epoch != 0)
-	c.Sections(timeSection(tagVintage, &r.Now))
+	c.Sections(codec.FlagSection(tagLostDeletes, &r.HasLostKeys), timeSection(tagVintage, &r.Now))
 }
 
 func (r *EndReplays) code(c *codec.Codec) {

@@ -11,9 +11,8 @@ import (
 	"github.com/lanternwatch/shardlog/internal/idempotency"
 )
 
-// A delete that a rollback undid belongs before the batches that have come since, but its replay lands after them.
-// So the blocks of a replay period carry its epoch, no compaction mixes them with others, and a replay hides no row of theirs.
-// Their dates let the writer refuse a replay for which that is not sure to be right.
+// Cluster version 3 repeated a lost delete by the time of its first answer, and so dated the blocks of a replay period.
+// Positions have replaced that: see rollback_lineage.go. This file applies that version's records, and answers its nodes.
 
 // Vintage is zero for a block whose batches came outside a replay period.
 type Vintage struct {
@@ -58,9 +57,6 @@ func (d *Dataset) vintageOf(ids []BlockID) (all Vintage, same bool) {
 	}
 	return all, true
 }
-
-// Spares reports whether the delete hides no row of b, whatever its condition.
-func (p *Predicate) Spares(b *Block) bool { return p.Before != 0 && p.Before == b.Vintage.Epoch }
 
 // sparingKey is that of a further receipt, which a delete with a Before gets. That is its Content.
 func sparingKey(of Key) Key { return KeyOf("\x00spares" + string(of[:])) }

@@ -38,6 +38,7 @@ func (m *Machine) ReconcileSnapshot(r *Reconcile, sources *ReconcileSources, sta
 	m.reconciliation.addHomeLosses(without(r.HomeLosses, func(l Loss) bool {
 		return c.isHome(r.Dataset) || !slices.ContainsFunc(mem.deletes.All(), func(d Receipt) bool { return logtypes.Position(d.Content) > l.Kept })
 	}))
+	m.recallLostDeletes(r, now)
 	r.apply(c)
 	sources.apply(c)
 	c.Changed = max(c.Changed, 1) // also in a shard that has had no record
@@ -65,10 +66,23 @@ func (m *Machine) EnlistInSnapshot(id DatasetID) {
 	m.catalog.Changed = max(m.catalog.Changed, 1)
 }
 
+// A Restoration is what all shards are told of one restore.
+type Restoration struct {
+	Epoch     Epoch
+	KeyWindow time.Duration
+	// Time is when the restore was made, or zero if that is not known.
+	Time logtypes.Time
+	// KeepsLineage needs cluster version 4: see rollback_lineage.go.
+	KeepsLineage bool
+}
+
 // StartHistory begins an epoch, and drops all that refers to the old cluster's readers, or to blobs that a backup lacks.
 // With a floor and no checkpoint, readers ask the log for the catalog until retention writes one.
-func (m *Machine) StartHistory(start logtypes.Position, epoch Epoch, keyWindow time.Duration) {
+func (m *Machine) StartHistory(start logtypes.Position, r Restoration) {
 	c := m.catalog
+	if r.KeepsLineage {
+		m.keepLineage(start)
+	}
 	c.Position, c.Floor = start, start
 	if c.Changed != 0 {
 		c.Changed = start
@@ -89,8 +103,9 @@ func (m *Machine) StartHistory(start logtypes.Position, epoch Epoch, keyWindow t
 	homeLosses := slices.SortedFunc(slices.Values(m.reconciliation.homeLosses), func(a, b Loss) int { // they were added in no fixed order
 		return cmp.Or(cmp.Compare(a.Shard, b.Shard), cmp.Compare(a.Kept, b.Kept), cmp.Compare(a.Resumed, b.Resumed))
 	})
-	m.rollbacks = rollbacks{reconciliation: Reconciliation{homeLosses: homeLosses}}
-	m.beginEpoch(epoch, 0, keyWindow)
+	m.rollbacks = rollbacks{reconciliation: Reconciliation{homeLosses: homeLosses}, lineage: m.lineage}
+	m.beginEpoch(r.Epoch, 0, r.KeyWindow)
+	m.epochBegunBy, m.hasLostKeys = r.Time, r.KeepsLineage
 }
 
 // Rewind takes a snapshot whose stamps followed clocks that were ahead back to the true time, before

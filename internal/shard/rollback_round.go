@@ -3,6 +3,7 @@ package shard
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/codec"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
@@ -92,8 +93,10 @@ type Suspend struct{ Round uint64 }
 // Outcomes: Applied, Stale.
 type Resume struct {
 	Round uint64
-	// BoundsPlain is set from cluster version 3: see boundPlain.
+	// BoundsPlain is set under cluster version 3: see boundPlain.
 	BoundsPlain bool
+	// MarksBlocks is set from cluster version 4, for a shard that has lost records: see rollback_lineage.go.
+	MarksBlocks bool
 }
 
 // Reconcile sets a dataset's settings and route in one suspended shard, and corrects its receipts.
@@ -122,6 +125,10 @@ type Reconcile struct {
 	Fields     []Field
 	// Tables are the lost replacements that the home is to count as made: see rollback_tables.go.
 	Tables []PastTable
+	// LostDeletes has the callers' keys of the deletes that the home has lost and other shards have kept.
+	// KeyWindow is the cluster's. It is set from cluster version 4, and the former needs it.
+	LostDeletes []Key
+	KeyWindow   time.Duration
 	// UnknownThrough is only in stored records. The shard takes no more copies of the deletes up to that origin.
 	UnknownThrough logtypes.Position
 }
@@ -145,6 +152,9 @@ func (r *Resume) judgeRound(m *Machine) Outcome {
 	}
 	if r.BoundsPlain {
 		m.boundPlain()
+	}
+	if r.MarksBlocks {
+		m.lineage.marked = append(m.lineage.marked, m.catalog.Position.History())
 	}
 	m.reconciliation.Unreconciled, m.reconciliation.Suspended, m.salvage = false, false, nil
 	return Applied
@@ -176,6 +186,10 @@ func (r *Reconcile) judgeRound(m *Machine) Outcome {
 		m.noteCarriedDrop(r.Dataset, r.Metadata.Settings, m.catalog.Position)
 	}
 	m.recallTables(r)
+	m.recallLostDeletes(r, m.catalog.Time)
+	if table := r.Metadata.Settings; r.Reinstates && r.KeyWindow != 0 && m.catalog.lookup(r.Dataset).Settings.Generation < table.Generation {
+		m.noteReinstated(r.Dataset, table.Table.Value().Call.First)
+	}
 	if r.RecallDrop {
 		m.recallDrop(r.Metadata.Settings, m.catalog.Time)
 	}
@@ -190,7 +204,13 @@ func (r *Reconcile) judgeRound(m *Machine) Outcome {
 }
 
 func (*Suspend) apply(*Catalog) Verdict { return Verdict{} }
-func (*Resume) apply(*Catalog) Verdict  { return Verdict{} }
+
+func (r *Resume) apply(c *Catalog) Verdict {
+	if r.MarksBlocks {
+		c.history = c.Position.History()
+	}
+	return Verdict{}
+}
 
 func (r *Reconcile) apply(c *Catalog) Verdict {
 	d := c.lookup(r.Dataset)
@@ -234,13 +254,16 @@ type AskStrayReceipts struct {
 	Dataset DatasetID
 	Width   Width
 	Cursor  uint64
+	// HomeLosses asks for LostDeletes. It needs cluster version 4.
+	HomeLosses []Loss
 
 	// These are as in AskHandover.
 	Receipts         []Receipt
 	Horizon, Keyless logtypes.Time
 	Next             uint64
-	// Tables come with the first page.
-	Tables []PastTable
+	// Tables come with the first page, as do LostDeletes, which are as in Reconcile.
+	Tables      []PastTable
+	LostDeletes []Key
 }
 
 func isPartOfARound(q Question) bool {
@@ -264,7 +287,7 @@ func (q *AskStrayReceipts) answer(m *Machine) {
 	c, mem := m.catalog, m.memories[q.Dataset]
 	q.Keyless = m.keyless(q.Dataset)
 	if q.Cursor == 0 {
-		q.Tables = m.pastTables[q.Dataset]
+		q.Tables, q.LostDeletes = m.pastTables[q.Dataset], m.keysOfLostDeletes(q.Dataset, q.HomeLosses)
 	}
 	if mem == nil {
 		return
@@ -279,7 +302,7 @@ func (r *Suspend) code(c *codec.Codec) { codec.Number(c, &r.Round) }
 
 func (r *Resume) code(c *codec.Codec) {
 	codec.Number(c, &r.Round)
-	c.Sections(codec.Optional(tagVintage, r.BoundsPlain, func(c *codec.Codec) { c.Flag(&r.BoundsPlain) }))
+	c.Sections(codec.FlagSection(tagLineage, &r.MarksBlocks), codec.Optional(tagVintage, r.BoundsPlain, func(c *codec.Codec) { c.Flag(&r.BoundsPlain) }))
 }
 
 func (r *Reconcile) code(c *codec.Codec) {
@@ -300,8 +323,16 @@ func (r *Reconcile) code(c *codec.Codec) {
 		c.Flag(&r.RecallDrop)
 		codec.Number(c, &r.UnknownThrough)
 	})
+	lostDeletes := codec.Optional(tagLostDeletes, r.KeyWindow != 0, func(c *codec.Codec) {
+		codec.Signed(c, &r.KeyWindow)
+		codeKeys(c, &r.LostDeletes)
+	})
 
-	c.Sections(codec.ByTag(append(r.Metadata.Settings.sections(), lossesSection(&r.HomeLosses), keylessSection(&r.Keyless), drops, reinstates, pastTablesSection(&r.Tables), extentSection(&r.Extent)))...)
+	c.Sections(codec.ByTag(append(r.Metadata.Settings.sections(), lostDeletes, lossesSection(&r.HomeLosses), keylessSection(&r.Keyless), drops, reinstates, pastTablesSection(&r.Tables), extentSection(&r.Extent)))...)
+}
+
+func codeKeys(c *codec.Codec, keys *[]Key) {
+	codec.List(c, keys, func(c *codec.Codec, key *Key) { c.Raw(key[:]) })
 }
 
 func extentSection(extent *uint32) codec.Section {
@@ -349,13 +380,15 @@ func (q *AskStrayReceipts) ask(c *codec.Codec) {
 	q.Dataset.code(c)
 	q.Width.code(c)
 	codec.Number(c, &q.Cursor)
+	c.Sections(lossesSection(&q.HomeLosses))
 }
 
 func (q *AskStrayReceipts) reply(c *codec.Codec) {
 	codec.List(c, &q.Receipts, idempotency.CodeReceipt)
 	codec.Signed(c, &q.Horizon)
 	codec.Number(c, &q.Next)
-	c.Sections(keylessSection(&q.Keyless), pastTablesSection(&q.Tables))
+	lostDeletes := codec.Optional(tagLostDeletes, len(q.LostDeletes) > 0, func(c *codec.Codec) { codeKeys(c, &q.LostDeletes) })
+	c.Sections(keylessSection(&q.Keyless), lostDeletes, pastTablesSection(&q.Tables))
 }
 
 // HeldRetentions counts the datasets whose home this is, and whose retention is held.

@@ -121,14 +121,6 @@ func (v *Survival) lastPatch(s *Source) (_ Segment, ok bool) {
 	return Segment{}, false
 }
 
-// IsInOrder reports whether all of a source's batches are from a backup, or from what its owner's log
-// has kept. g is the owner's. They then precede every DELETE that the rollback undid, which no stamp can prove.
-func (g *ReplayGuard) IsInOrder(s *Source, owner logtypes.Shard) bool {
-	mayFollow := func(at logtypes.Shard, p logtypes.Position) bool { return p > g.Began || g.Round != 0 && at != owner }
-	return !mayFollow(s.Last().Shard, s.Last().Position) &&
-		!slices.ContainsFunc(s.patches(), func(p Patch) bool { return mayFollow(p.Shard, p.Position) })
-}
-
 // LatestSources gathers, by key, the copy that goes furthest.
 type LatestSources map[Key]*Source
 

@@ -10,7 +10,7 @@ import (
 )
 
 // Cluster version 1 told replays by their dates, and spared given-up blocks until an erasure might concern them. Epochs
-// and collection holds have replaced that, and only Delete.UnlessResumed is still written. This file has just
+// and collection holds have replaced that. This file has just
 // what their verdicts depend on, so that stored logs replay as they did. It must not change.
 
 // A v1Rollback is a rollback as one shard saw it. at is zero for a restore that the next record is to date.

@@ -75,6 +75,10 @@ const (
 	tagSourceEnds  codec.Tag = 142
 	tagFenceLease  codec.Tag = 143
 
+	tagLineage     codec.Tag = 160
+	tagGaps        codec.Tag = 161
+	tagLostDeletes codec.Tag = 162
+
 	tagOnlyOutlines codec.Tag = 170
 
 	tagAfterDrop   codec.Tag = 180

@@ -58,7 +58,6 @@ type Client struct {
 	// epoch is the last shard.Epoch that a batch has named and a shard has confirmed.
 	epoch     atomic.Uint64
 	started   time.Time
-	epochSeen atomic.Pointer[seenEpoch]
 	lastStamp atomic.Pointer[seenStamp]
 	keyWatch  keyWatch
 	// serial numbers the blobs that this client names, from a random start.

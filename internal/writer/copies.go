@@ -19,9 +19,9 @@ import (
 // Positions are where a delete is in each shard.
 type Positions = map[logtypes.Shard]logtypes.Position
 
-// Recall returns the verdict that a shard would give a repeat, if it knows the key.
+// recall returns the verdict that a shard would give a repeat, if it knows the key.
 // Unlike an append, that writes nothing, and cannot count as a new delete.
-func (c *Client) Recall(ctx context.Context, at logtypes.Shard, record *shard.Delete) (r Result, known bool, err error) {
+func (c *Client) recall(ctx context.Context, at logtypes.Shard, record *shard.Delete) (r Result, known bool, err error) {
 	q := record.Question()
 	_, err = shard.Ask(ctx, c.Log, at, q)
 	return Result{Verdict: q.Verdict, Position: q.Verdict.First}, q.Known && err == nil, err
@@ -32,6 +32,36 @@ func (c *Client) FinishDelete(ctx context.Context, record shard.Delete, home Res
 	if err != nil {
 		return nil, err
 	}
+	return c.CopyDelete(ctx, record, home, nil)
+}
+
+// Bounds has, by shard, the BeforeHistory of a delete that is repeated by position.
+type Bounds = map[logtypes.Shard]uint64
+
+// CopyDelete is FinishDelete for a delete that may have bounds.
+func (c *Client) CopyDelete(ctx context.Context, record shard.Delete, home Result, bounds Bounds) (Positions, error) {
+	return c.eachCopy(ctx, record, home, func(to logtypes.Shard, record shard.Delete) (logtypes.Position, error) {
+		record.BeforeHistory = bounds[to]
+		return c.copyDelete(ctx, to, record, home.First != 0)
+	})
+}
+
+// ReceiptOfDelete is FinishDelete, but makes no copy. It returns ErrEarlierEpoch if one is missing.
+func (c *Client) ReceiptOfDelete(ctx context.Context, record shard.Delete, home Result) (Positions, error) {
+	return c.eachCopy(ctx, record, home, func(at logtypes.Shard, record shard.Delete) (logtypes.Position, error) {
+		if first, known, err := c.recall(ctx, at, &record); known || err != nil {
+			return first.Position, err
+		}
+		there := shard.AskMetadata{Dataset: record.Dataset}
+		if _, err := shard.Ask(ctx, c.Log, at, &there); err != nil || record.IsOutdatedBy(there.Metadata.Settings) {
+			return 0, err
+		}
+		return 0, ErrEarlierEpoch
+	})
+}
+
+// eachCopy gives place the copy for each other shard, and gathers the positions. Zero says that the copy is outdated there.
+func (c *Client) eachCopy(ctx context.Context, record shard.Delete, home Result, place func(logtypes.Shard, shard.Delete) (logtypes.Position, error)) (Positions, error) {
 	if home.Outcome != shard.Applied {
 		return nil, refusal(record.Dataset, home)
 	}
@@ -50,14 +80,14 @@ func (c *Client) FinishDelete(ctx context.Context, record shard.Delete, home Res
 	record.Origin, record.Caller, record.Call.Seen = home.Position, "", 0
 	record.ByKey = record.Call.Independent && record.DropVersion == 0
 	if repeat && len(shards) > 1 && !record.ForgetFields {
-		if err := TakeMeaning(&record, home.Meaning); err != nil {
+		if err := takeMeaning(&record, home.Meaning); err != nil {
 			return nil, err
 		}
 	}
 	positions := make([]logtypes.Position, len(shards))
 	positions[0] = home.Position
-	err = ForEach(shards[1:], func(i int, to logtypes.Shard) (err error) {
-		positions[i+1], err = c.copyDelete(ctx, to, record, repeat)
+	err := ForEach(shards[1:], func(i int, to logtypes.Shard) (err error) {
+		positions[i+1], err = place(to, record)
 		return err
 	})
 	if err != nil {
@@ -100,8 +130,8 @@ func generationAfter(at logtypes.Position, s shard.Settings) uint64 {
 	return s.Generation + 1
 }
 
-// TakeMeaning is for a repeat. Every shard must get the first try's meaning, whatever fields have appeared since.
-func TakeMeaning(record *shard.Delete, first shard.Meaning) error {
+// takeMeaning is for a repeat. Every shard must get the first try's meaning, whatever fields have appeared since.
+func takeMeaning(record *shard.Delete, first shard.Meaning) error {
 	condition, err := ParseCondition(record.Where, first)
 	if err != nil {
 		return apierr.New(apierr.Unavailable, "this node cannot read the delete that it should finish: %v", err)
@@ -117,7 +147,7 @@ func (c *Client) dropBefore(ctx context.Context, record *shard.Delete, home Resu
 		return 0, nil
 	}
 	at := c.Layout.Home(record.Dataset)
-	drop, known, err := c.Recall(ctx, at, shard.DeleteOfDrop(record.Dataset, s.Settings.LastDrop))
+	drop, known, err := c.recall(ctx, at, shard.DeleteOfDrop(record.Dataset, s.Settings.LastDrop))
 	if err != nil || known && drop.Position > home.Position || !known && s.Settings.Dropping {
 		return 0, err
 	}
@@ -131,7 +161,7 @@ func (c *Client) dropBefore(ctx context.Context, record *shard.Delete, home Resu
 	}
 	if !known && home.First != 0 {
 		// Deletes are forgotten in order, so the drop came first if this one is still known.
-		if again, _, err := c.Recall(ctx, at, record); again.Position != home.Position {
+		if again, _, err := c.recall(ctx, at, record); again.Position != home.Position {
 			return 0, cmp.Or[error](err, clock.ErrLate)
 		}
 	}
@@ -141,7 +171,7 @@ func (c *Client) dropBefore(ctx context.Context, record *shard.Delete, home Resu
 // copyDelete returns no position if the shard knows of a later drop or replacement.
 func (c *Client) copyDelete(ctx context.Context, to logtypes.Shard, record shard.Delete, repeat bool) (logtypes.Position, error) {
 	if repeat {
-		first, known, err := c.Recall(ctx, to, &record)
+		first, known, err := c.recall(ctx, to, &record)
 		if known || err != nil {
 			return first.Position, err
 		}
@@ -177,8 +207,6 @@ func refusal(id shard.DatasetID, r Result) error {
 		return apierr.New(apierr.Unavailable, "the delete's outcome is unknown: send it again")
 	case r.Outcome == shard.KeyConflict:
 		return apierr.New(apierr.KeyExpired, "this key's time is outside the key window")
-	case r.Outcome == shard.Stale:
-		return ErrReplayWithoutEpoch
 	case r.Outcome == shard.NoDataset:
 		return NotFound(id)
 	default:
@@ -186,6 +214,7 @@ func refusal(id shard.DatasetID, r Result) error {
 	}
 }
 
+// NotFound is the error for a dataset that does not exist.
 func NotFound(id shard.DatasetID) error { return apierr.New(apierr.NotFound, "no dataset %q", id.Name) }
 
 // finishDrop is for a converged dataset that is being dropped. All who help write the same delete,

@@ -2,8 +2,10 @@ package writer
 
 import (
 	"context"
+	"math"
 	"slices"
 
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
@@ -11,11 +13,13 @@ import (
 // auditSearched bounds the entries among which a replacement is looked for.
 const auditSearched = 4096
 
-// checkSalvaged is for a replacement that the home does not know. A salvage may have brought it back without its key,
-// and the batches that followed it with theirs. It would then take those, and their replays would be called duplicates.
+var errSalvagedWithoutKey = apierr.New(apierr.KeyExpired, "this may be the repeat of a replacement that a recovery has brought back without its key, "+
+	"and the dataset has taken events since. If it is meant for all that is there now, send it again: either without a key, or under a new UUIDv7")
+
+// checkSalvaged is for a replacement whose key tells no age, and is unknown to the home. A salvage may have brought it back without
+// its key, and the batches that followed it with theirs. It would then take those, and their replays would be called duplicates.
 func (c *Client) checkSalvaged(ctx context.Context, id shard.DatasetID, guard shard.ReplayGuard) error {
-	key := clock.ArrivalOf(ctx).Key
-	if key == "" || !guard.Active || guard.Round == 0 {
+	if clock.ArrivalOf(ctx).Key == "" || !guard.Active || guard.Round == 0 {
 		return nil
 	}
 	s, err := c.Metadata(ctx, id)
@@ -27,19 +31,13 @@ func (c *Client) checkSalvaged(ctx context.Context, id shard.DatasetID, guard sh
 	}
 	var blocks []*shard.Block
 	for _, at := range c.Layout.ReadSet(id, s.Span) {
-		var q shard.AskCatalog
+		q := shard.AskBlocks{Dataset: id, First: math.MinInt64, Last: math.MaxInt64}
 		if _, err := shard.Ask(ctx, c.Log, at, &q); err != nil {
 			return err
 		}
-		catalog, err := shard.LoadCatalog(c.Layout, at, q.Encoded, q.Digest)
-		if err != nil {
-			return err
-		}
-		blocks = append(blocks, catalog.Dataset(id).Blocks...)
+		blocks = append(blocks, q.Found.Blocks...)
 	}
-	hasBatches := len(blocks) > 1 || len(blocks) == 1 && blocks[0].Level > 0
-	isLater := slices.ContainsFunc(blocks, func(b *shard.Block) bool { return b.SavedBy() < clock.KeyTime(key) })
-	if hasBatches && !isLater {
+	if len(blocks) > 1 || len(blocks) == 1 && blocks[0].Level > 0 { // the replacement itself is one block
 		return errSalvagedWithoutKey
 	}
 	return nil
@@ -52,12 +50,8 @@ func (c *Client) mayLackReplacementsKey(ctx context.Context, id shard.DatasetID,
 	if _, err := shard.Ask(ctx, c.Log, home, &state); err != nil || state.SalvagedAt(id) == 0 || state.SalvagedAt(id) < state.LastLoss().Kept {
 		return false, err
 	}
-	if state.KeylessUntil(id) == 0 {
-		// Only version 3 and later note either of these, so the checkpoint was of it too.
-		q := shard.AskLater{Dataset: id, Than: c.LogTime()}
-		if _, err := shard.Ask(ctx, c.Log, home, &q); err != nil || q.LastPlain != 0 || s.Table != (shard.TableNote{}) {
-			return false, err
-		}
+	if state.KeylessUntil(id) == 0 && s.Table != (shard.TableNote{}) {
+		return false, nil // only version 3 and later note the table, so the checkpoint has the key
 	}
 	trail := shard.AskAudit{Tenant: id.Tenant, Limit: auditSearched}
 	_, err := shard.Ask(ctx, c.Log, home, &trail)

@@ -175,7 +175,7 @@ func (c *Client) forgetCopies(ctx context.Context, id shard.DatasetID, key shard
 	if err := CheckReplay(ctx, guard.ReplayGuard, call.Date); err != nil {
 		return err
 	}
-	if err := c.checkForget(ctx, id, owner, key, guard.ReplayGuard); err != nil {
+	if err := c.CheckKeyTime(ctx, clock.KeyTime(clock.ArrivalOf(ctx).Key), guard.ReplayGuard, owner); err != nil {
 		return err
 	}
 	err = ForEach(others, func(_ int, at logtypes.Shard) error {

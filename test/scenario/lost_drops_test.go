@@ -39,11 +39,11 @@ func TestLostDropsAreRepeatedAfterSendersHaveResumed(t *testing.T) {
 		t.Fatalf("the replay of the tenant's drop got %+v", got)
 	}
 	lost.epoch = epoch
-	if got := l.call(http.StatusConflict, lost).Error.Message; !strings.Contains(got, "settings") || !strings.Contains(got, "--again") {
-		t.Errorf("the refusal does not say what a delete leaves: %s", got)
+	if got := l.call(http.StatusConflict, lost).Error.Message; !strings.Contains(got, "docs/recovery.md") {
+		t.Errorf("the refusal does not lead to the steps: %s", got)
 	}
 	named := fmt.Sprintf(" --token %s --epoch %s", l.token, epoch)
-	l.operate(true, "delete events true --yes --acknowledged "+answered.Format(time.RFC3339Nano)+named)
+	l.operate(true, "delete events time<'"+answered.UTC().Format(time.RFC3339Nano)+"' --yes"+named)
 	l.call(http.StatusOK, request{method: "PUT", path: "/v1/datasets/events", body: `{"weight": "", "derived": {}, "retention": "forever"}`})
 	l.operate(true, "send events --again "+file+named)
 	harness.Eventually(t, "each event counts once", func() error {

@@ -25,8 +25,10 @@ import (
 type request struct{ method, path, key, epoch, body string }
 
 type reply struct {
-	status int
-	Error  struct{ Code, Epoch, Message string }
+	status    int
+	Error     struct{ Code, Epoch, Message string }
+	Positions json.RawMessage
+	Warnings  []string
 }
 
 func (l *ledger) try(r request) (got reply) {
@@ -273,8 +275,10 @@ func TestALostDeleteIsRepeatedAfterSendersHaveResumed(t *testing.T) {
 	backups, dir := t.TempDir(), filepath.Join(t.TempDir(), "restored")
 	l.operate(true, "backup --to "+backups)
 	lost := request{"POST", "/v1/datasets/events/deletes", client.NewKey(), "", `{"where": "who='ann'"}`}
-	l.call(http.StatusOK, lost)
-	answered := time.Now()
+	first := l.call(http.StatusOK, lost).Positions
+	command := l.Cluster.Run(t, l.token, "delete", "events", "true", "--yes")
+	command.Exits(0)
+	_, ofAll, _ := strings.Cut(strings.TrimSpace(string(command.Stdout())), "positions: ")
 	l.Kill()
 	l.Cluster.Run(t, l.AdminToken, "restore", "--from", backups, "--dir", dir).Exits(0)
 	l.Cluster = harness.StartIn(t, dir, "--hurry", "--no-restart")
@@ -286,12 +290,22 @@ func TestALostDeleteIsRepeatedAfterSendersHaveResumed(t *testing.T) {
 		l.ok(l.answersWith(byWho, "[[ann 12] [bob 12]]"))
 		return above(l.Metric("shardlog_compactions_total"), 3)
 	})
-	repeat := fmt.Sprintf(" --yes --token %s --epoch %s --acknowledged %s", l.token, l.call(http.StatusConflict, lost).Error.Epoch, answered.Format(time.RFC3339Nano))
-	l.operate(false, "delete events who='bob'"+repeat, "may be replays", "--force")
-	l.operate(true, "delete events who='cy'"+repeat)
-	l.operate(true, "delete events who='ann' --key "+lost.key+repeat)
+	lost.epoch = l.call(http.StatusConflict, lost).Error.Epoch
+	if got := l.call(http.StatusConflict, lost).Error; got.Code != "conflict" || !strings.Contains(got.Message, `"positions"`) {
+		t.Errorf("under its key alone, the delete got %+v", got)
+	}
+	lost.epoch, lost.body = "", `{"where": "who='ann'", "acknowledged": "2027-01-04T08:11:00Z"}`
+	if got := l.call(http.StatusBadRequest, lost).Error.Message; !strings.Contains(got, `"positions"`) {
+		t.Errorf("the refusal does not say what to write: %s", got)
+	}
+	lost.body = fmt.Sprintf(`{"where": "who='ann'", "positions": %s}`, first)
+	if got := l.call(http.StatusOK, lost); string(got.Positions) != string(first) || len(got.Warnings) != 1 || !strings.HasPrefix(got.Warnings[0], "6 events") {
+		t.Errorf("the repeat of %s got %s and %q", first, got.Positions, got.Warnings)
+	}
 	l.ok(l.answersWith(byWho, "[[ann 6] [bob 12]]"))
-	l.operate(true, "delete events true --force"+repeat)
+	repeat := "delete events true --yes --token " + l.token
+	l.operate(false, repeat+" --acknowledged 2027-01-04T08:11:00Z", "--positions")
+	l.operate(true, repeat+" --positions "+ofAll, "12 events that match were saved after")
 	harness.Eventually(t, "the deletes are erased", func() error {
 		pending, err := l.Client(l.token).Unerased(t.Context(), name)
 		l.ok(l.answersWith(byWho, "[[ann 6] [bob 6]]"))

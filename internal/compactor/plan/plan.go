@@ -124,13 +124,13 @@ func (p Policy) Jobs(d *shard.Dataset, now logtypes.Time, busy func(shard.BlockI
 	return jobs
 }
 
-// A cohort's blocks are merged with no others: see shard.Vintage. Batches of unknown age would cast doubt on all that they joined.
+// A cohort's blocks are merged with no others, since the repeat of a lost delete must tell them apart: see shard/rollback_lineage.go.
 type cohort struct {
+	history uint64
 	epoch   shard.Epoch
-	isDated bool
 }
 
-func cohortOf(b *shard.Block) cohort { return cohort{b.Vintage.Epoch, b.Vintage.Earliest != 0} }
+func cohortOf(b *shard.Block) cohort { return cohort{b.History, b.Vintage.Epoch} }
 
 func (p Policy) jobsIn(c cohort, d *shard.Dataset, now logtypes.Time, busy func(shard.BlockID) bool) []Job {
 	var fresh []*shard.Block

@@ -245,3 +245,10 @@ func (l *Log) Lose(shard logtypes.Shard, kept logtypes.Position) error {
 	}
 	return nil
 }
+
+// Begin has a shard that has no records go on above a position, as after a restore.
+func (l *Log) Begin(shard logtypes.Shard, start logtypes.Position) {
+	s := l.lock(shard)
+	defer s.mu.Unlock()
+	s.last, s.trimmed = start, start
+}

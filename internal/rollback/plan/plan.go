@@ -8,6 +8,7 @@
 package plan
 
 import (
+	"bytes"
 	"maps"
 	"slices"
 
@@ -134,6 +135,7 @@ type Keys struct {
 	Horizon, Keyless logtypes.Time
 	Sources          []*shard.Source
 	Tables           []shard.PastTable
+	LostDeletes      []shard.Key
 }
 
 // Step is what one shard must do. Its records have no round, and may be too large for a log.
@@ -158,6 +160,13 @@ func (d *Dataset) Steps(metadata shard.Metadata, keys []Keys, losses func(logtyp
 	}
 	home := steps[d.layout.Home(d.ID)]
 	home.Extent, home.RecallDrop = d.Extent, d.homeLacksDrop()
+	lostDeletes := map[shard.Key]bool{}
+	for _, held := range keys {
+		for _, key := range held.LostDeletes {
+			lostDeletes[key] = true
+		}
+	}
+	home.LostDeletes = slices.SortedFunc(maps.Keys(lostDeletes), func(a, b shard.Key) int { return bytes.Compare(a[:], b[:]) })
 
 	owner := func(key shard.Key) *Step { return steps[d.layout.Owner(d.ID, key, metadata.Route.To)] }
 	lossOf := func(s logtypes.Shard, at logtypes.Position) (_ shard.Loss, lost bool) {

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -24,22 +25,31 @@ type Delete struct {
 	DryRun       bool          `help:"Only print how many events match."`
 	Force        bool          `help:"Accept a condition that looks like a mistake, such as one with a field that the dataset has never had."`
 	Key          string        `help:"Finish the delete that was begun under this idempotency key."`
-	Acknowledged time.Time     `placeholder:"TIME" help:"Repeat a delete that a restore or an accepted loss undid, and spare later events. TIME is when it was first answered, as in 2027-01-04T08:11:00Z."`
+	Positions    string        `placeholder:"JSON" help:"Repeat a delete that a restore or an accepted loss undid, and take only what it took. Give the positions that it printed, or @FILE for a file that has them."`
+	Acknowledged string        `hidden:""`
 	Timeout      time.Duration `default:"5m" help:"How long counting the events may take."`
 }
 
-// Run prints the count to standard output, and everything else to standard error.
+// Run prints the count and the positions to standard output, and everything else to standard error.
 func (c *Delete) Run(ctx context.Context) error {
+	if c.Acknowledged != "" {
+		return errors.New("--acknowledged is no longer taken. To repeat a lost delete, give --positions with those that it printed. " +
+			"Without them, make a new delete whose condition spares later events, such as AND time < '2027-01-04T08:11:00Z'")
+	}
+	first, err := parsePositions(c.Positions)
+	if err != nil {
+		return err
+	}
 	api, err := c.asTenant(interactiveRetry)
 	if err != nil {
 		return err
 	}
-	d := client.Deletion{Where: c.Where, Force: c.Force, Acknowledged: c.Acknowledged, Key: c.Key}
+	d := client.Deletion{Where: c.Where, Force: c.Force, Positions: first, Key: c.Key}
 	matches, err := api.CountMatches(ctx, c.Dataset, d, c.Timeout)
 	switch refusal, refused := errors.AsType[*client.Error](err); {
 	case err == nil:
 		fmt.Printf("%s events match in %s\n", humanize.Comma(matches.Matched), c.Dataset)
-	case refused && (refusal.Code == "bad_query" || refusal.Code == "not_found" || refusal.Code == "quota_exceeded") && c.Key != "" && !c.DryRun:
+	case refused && (refusal.Code == "bad_query" || refusal.Code == "not_found" || refusal.Code == "quota_exceeded") && (c.Key != "" || first != nil) && !c.DryRun:
 		// A repeat is not checked again, and a new delete gets the same checks as its count.
 		fmt.Fprintln(os.Stderr, "the events that match can't be counted:", printable(refusal.Message))
 	default:
@@ -50,8 +60,8 @@ func (c *Delete) Run(ctx context.Context) error {
 	}
 	if !c.Yes {
 		question := "Delete them for good, with any that match and arrive meanwhile? [y/N] "
-		if !c.Acknowledged.IsZero() {
-			question = "Delete them for good, but for those that were sent after that time? [y/N] "
+		if first != nil {
+			question = "Delete them for good, but for those that were saved after those positions? [y/N] "
 		}
 		if err := confirm(ctx, question, "y", "yes", "Y"); err != nil {
 			return err
@@ -64,16 +74,39 @@ func (c *Delete) Run(ctx context.Context) error {
 		positions, warnings, err = api.WithEpoch(refusal.Epoch).DeleteWithWarnings(ctx, c.Dataset, d)
 	}
 	if refusal, ok := errors.AsType[*client.Error](err); err != nil && (!ok || refusal.Status >= 500) {
+		if first != nil {
+			return fmt.Errorf("%w\nSome shards may have the repeat already. To finish it, run this again", err)
+		}
 		return fmt.Errorf("%w\nSome shards may have the delete already. To finish it, run this again with --key %s", err, d.Key)
 	}
 	if err != nil {
 		return inFlags(err)
 	}
 	fmt.Fprintf(os.Stderr, "deleted, in %d shards\n", len(positions))
+	text, _ := json.Marshal(positions) // they are numbers
+	fmt.Printf("positions: %s\n", text)
 	for _, warning := range warnings {
 		fmt.Fprintln(os.Stderr, "warning:", printable(warning))
 	}
 	return nil
+}
+
+// parsePositions returns nil for no flag.
+func parsePositions(flag string) (positions map[int]uint64, err error) {
+	if flag == "" {
+		return nil, nil
+	}
+	if path, isFile := strings.CutPrefix(flag, "@"); isFile {
+		text, err := os.ReadFile(path)
+		if err != nil {
+			return nil, fmt.Errorf("--positions: %w", err)
+		}
+		flag = string(text)
+	}
+	if err := json.Unmarshal([]byte(flag), &positions); err != nil || len(positions) == 0 {
+		return nil, errors.New(`--positions must be those that the delete printed, in quotes, as in --positions '{"3":17,"4":20}'`)
+	}
+	return positions, nil
 }
 
 func inFlags(refusal error) error {
