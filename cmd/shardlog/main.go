@@ -16,6 +16,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/lanternwatch/shardlog/internal/base/duration"
+	"github.com/lanternwatch/shardlog/internal/flight"
 	"github.com/lanternwatch/shardlog/internal/tools/cli"
 )
 
@@ -61,21 +62,28 @@ type commands struct {
 	Retention roleCommand `cmd:"" group:"Run one node" help:"Expire events, checkpoint and trim logs, and collect blobs."`
 }
 
+// flushTimeout is how long the last lines of output may delay the exit.
+const flushTimeout = 2 * time.Second
+
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	if len(os.Args) == 1 {
 		os.Args = append(os.Args, "--help")
 	}
+	output := flight.NewOutput(os.Stderr)
+	logger := slog.New(slog.NewTextHandler(output, nil))
+	slog.SetDefault(logger) // for the lines of libraries
 	command := kong.Parse(&commands{},
 		kong.Name("shardlog"),
 		kong.Description(overview),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
 		kong.TypeMapper(reflect.TypeFor[time.Duration](), kong.MapperFunc(readDuration)),
 		kong.BindTo(ctx, (*context.Context)(nil)),
-		kong.Bind(slog.New(slog.NewTextHandler(os.Stderr, nil))),
+		kong.Bind(logger),
 	)
 	err := command.Run()
+	output.Flush(flushTimeout)
 	if _, ok := errors.AsType[x509.UnknownAuthorityError](err); ok {
 		err = fmt.Errorf("%w: give --ca the cluster's tls/ca.crt", err)
 	}
