@@ -622,6 +622,13 @@ paths:
       responses:
         "200": {description: Zones by host, content: {application/json: {schema: {type: object, additionalProperties: {type: string}}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/node/members:
+    get:
+      operationId: getKnownMembers
+      summary: The members as any node knows them, for its host's proxy (admin)
+      responses:
+        "200": {description: The members that were not removed, content: {application/json: {schema: {type: object, required: [members]}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/node/histories:
     post:
       operationId: exchangeHistories

@@ -43,6 +43,7 @@ func (s *server) routeNode() {
 	s.handleAdmin("PUT /v1/node/version", s.raiseFloor)
 	s.handleAdmin("PUT /v1/node/listed", s.listNodes)
 	s.handleAdmin("GET "+operator.ZonesPath, func(*http.Request) (any, error) { return s.View.Zones(), nil })
+	s.handleAdmin("GET "+operator.MembersPath, func(*http.Request) (any, error) { return operator.KnownTo(s.View), nil })
 	s.handleAdmin("GET /v1/node/control", s.lendControl)
 	if s.Witness != nil {
 		s.routeWitness()

@@ -69,7 +69,7 @@ func (b *backend) send(t http.RoundTripper, r *http.Request) (*http.Response, er
 	b.mu.Lock()
 	calls := b.calls
 	b.mu.Unlock()
-	ctx, cancel := context.WithCancelCause(r.Context())
+	ctx, cancel := context.WithCancelCause(httpserver.WithAddressee(r.Context(), b.member.Name))
 	stop := context.AfterFunc(calls, func() { cancel(errSilent) })
 	// The reply's body is read after this returns, so let go only when the client's call ends.
 	context.AfterFunc(r.Context(), func() { stop() })

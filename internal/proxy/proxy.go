@@ -152,9 +152,11 @@ func (p *Proxy) checkHost() error {
 	return nil
 }
 
-// Of has p pass calls, and so tokens, only to listeners that are the cluster's nodes. It returns p.
+// Of has p pass calls, and so tokens, only to listeners that are the cluster's nodes. Probes connect in
+// the same way, so that a node which calls cannot use never looks ready. It returns p.
 func (p *Proxy) Of(file *cluster.File) *Proxy {
 	p.transport.DialContext = httpserver.TimeDials(p.metered(httpserver.DialNodes(file)), p.transport.TLSClientConfig != nil)
+	p.nodes.Of(file)
 	p.sender = notify.SenderOf(file.ID)
 	return p
 }
