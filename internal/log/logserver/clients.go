@@ -13,6 +13,9 @@ import (
 // clientReadTimeout frees what a vanished client holds. Live ones ping while they wait.
 const clientReadTimeout = 10 * time.Minute
 
+// relayDialTimeout is how long a peer that is alive may take to accept a relayed client.
+const relayDialTimeout = 1500 * time.Millisecond
+
 // client implements core.Client.
 type client struct {
 	out    *outbox
@@ -68,8 +71,12 @@ func (s *Server) serveRelay(ctx context.Context, conn *rpc.Conn) {
 	if !ok {
 		return
 	}
-	onward, err := rpc.Dial(ctx, s.cfg.RPC, wanted.Addr, protocol.Service)
+	dialing, cancel := context.WithTimeout(ctx, relayDialTimeout)
+	onward, err := rpc.Dial(dialing, s.cfg.RPC, wanted.Addr, protocol.Service)
+	cancel()
 	if err != nil {
+		// Neither the client nor this node can connect, so the peer must not keep its logs on the strength of an old connection.
+		s.redialPeer(wanted.ID)
 		return
 	}
 	pass := func(from *receiver, to *rpc.Conn) {

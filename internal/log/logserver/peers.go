@@ -3,8 +3,8 @@ package logserver
 import (
 	"context"
 	"errors"
+	"math"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -16,11 +16,12 @@ import (
 	"github.com/lanternwatch/shardlog/internal/rpc"
 )
 
-// Two peers dial each other, which is how each learns who is at the other's address, and when that process ends.
-// Both then send on just one of the two connections, so that TCP's acknowledgements ride with the frames.
+// Two peers dial each other, and each sends only on the connection that it has dialled. A node counts a peer as alive
+// only while its own frames are echoed, so that takes both connections. A node whose port is blocked therefore loses its
+// quorum and its logs, just as one does that cannot call out. See journal/half-alive-nodes.md.
 
 const (
-	// peerService carries frames both ways, after a greeting from each side. An empty frame is a keepalive.
+	// peerService begins with a greeting from each side. The dialling end goes on reading, to notice when the peer closes.
 	peerService = "log.peer.5"
 	redialAfter = 100 * time.Millisecond
 	// silentRedialAfter spares a healed link from waiting out TCP's backoff.
@@ -70,6 +71,20 @@ func (l *link) update(to core.Destination) {
 	l.addr = to.Addr
 }
 
+// redialPeer drops the connection to a peer, so that the peer counts as alive again only once it accepts a new one.
+func (s *Server) redialPeer(id placement.NodeID) {
+	var l *link
+	s.with(func(*core.Node) { l = s.links[id] })
+	if l == nil {
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.hangUp != nil {
+		l.hangUp()
+	}
+}
+
 func (s *Server) runLink(ctx context.Context, l *link) {
 	for refused := false; ctx.Err() == nil; {
 		l.mu.Lock()
@@ -99,25 +114,11 @@ func (s *Server) feedLink(ctx context.Context, l *link, conn *rpc.Conn) {
 	l.setHangUp(hangUp)
 	defer l.setHangUp(nil)
 	defer hangUp()
-	var process atomic.Uint64 // the peer's, once it has said
 	s.linksWG.Go(func() {
 		defer hangUp()
-		s.hearPeer(&receiver{conn: conn}, process.Store)
+		s.hearPeer(&receiver{conn: conn})
 	})
-	var usedAt time.Time
-	send := func(frames [][]byte) error {
-		shared, ok := s.accepted.Load(process.Load())
-		if !ok || process.Load() > s.process {
-			return sendEach(conn, frames)
-		}
-		defer context.AfterFunc(ctx, func() { shared.(*rpc.Conn).Close() })()
-		_ = sendEach(shared.(*rpc.Conn), frames) // If it has failed, the next go by this link's own.
-		if time.Since(usedAt) < peerReadTimeout/4 {
-			return nil
-		}
-		usedAt = time.Now()
-		return conn.Send()
-	}
+	send := func(frames [][]byte) error { return sendEach(conn, frames) }
 	for err := s.greetPeer(conn); err == nil; {
 		_, err = l.out.pass(send)
 		if !l.out.wait(ctx) {
@@ -140,39 +141,33 @@ func (l *link) setHangUp(hangUp func()) {
 }
 
 func (s *Server) servePeer(_ context.Context, conn *rpc.Conn) {
-	if s.greetPeer(conn) != nil {
-		return
+	if s.greetPeer(conn) == nil {
+		s.hearPeer(&receiver{conn: conn, timeout: peerReadTimeout})
 	}
-	var process uint64
-	s.hearPeer(&receiver{conn: conn, timeout: peerReadTimeout}, func(its uint64) {
-		process = its
-		s.accepted.Store(process, conn)
-	})
-	s.accepted.CompareAndDelete(process, conn)
 }
 
-// greetPeer names this process and its node.
+// unsharedProcess begins each greeting. An earlier build sends on an accepted connection only if
+// that number is at most its own random one, so the highest keeps it to the connection that it has dialled.
+const unsharedProcess = math.MaxUint64
+
+// greetPeer names this node.
 func (s *Server) greetPeer(conn *rpc.Conn) error {
 	var self protocol.Hint
 	s.with(func(n *core.Node) { self = n.Self() })
-	return conn.Send(self.Append(wire.AppendUint64(nil, s.process)))
+	return conn.Send(self.Append(wire.AppendUint64(nil, unsharedProcess)))
 }
 
 // hearPeer reads a greeting, and then frames until the connection ends.
-func (s *Server) hearPeer(in *receiver, greeted func(process uint64)) {
+func (s *Server) hearPeer(in *receiver) {
 	frame, _ := in.next()
 	greeting := wire.NewReader(frame)
-	process := greeting.Uint64()
+	greeting.Uint64() // see unsharedProcess
 	from, ok := protocol.ParseHint(greeting.Rest())
 	if !ok {
 		return
 	}
-	greeted(process)
 	s.with(func(n *core.Node) { n.Introduce(from) })
 	s.serveFrames(in, func(n *core.Node, frame []byte) error {
-		if len(frame) == 0 {
-			return nil
-		}
 		return n.Receive(from.ID, frame)
 	})
 }

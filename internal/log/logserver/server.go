@@ -94,10 +94,6 @@ type Server struct {
 	batches chan *wal.Batch // the node has at most one out
 	fsyncs  prometheus.Histogram
 
-	// process tells this run of the node from any other. accepted has the last *rpc.Conn that each peer's has dialled.
-	process  uint64
-	accepted sync.Map
-
 	readiness readiness
 	reserve   reserve
 	measuring sync.Mutex // keeps an older reading of the free space from replacing a newer one
@@ -123,7 +119,7 @@ func New(cfg Config, logger *slog.Logger, metrics prometheus.Registerer) (*Serve
 	if cfg.Clock == nil {
 		cfg.Clock = time.Now
 	}
-	s := &Server{cfg: cfg, logger: logger, process: rand.Uint64() | 1, batches: make(chan *wal.Batch, 1), links: map[placement.NodeID]*link{}}
+	s := &Server{cfg: cfg, logger: logger, batches: make(chan *wal.Batch, 1), links: map[placement.NodeID]*link{}}
 	s.reserve.dir = cfg.Dir
 	s.writeTimer = time.AfterFunc(math.MaxInt64, func() { s.with(func(*core.Node) { s.writeTimerSet = false }) })
 	var err error
