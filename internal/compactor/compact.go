@@ -177,7 +177,7 @@ func (n *Node) work(ctx context.Context, j job) error {
 	}
 	err = t.run(ctx, j)
 	if err == nil && len(t.lost.blocks) > 0 {
-		return &t.lost
+		return t.confirmLoss(ctx)
 	}
 	return err
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"runtime"
 	"slices"
@@ -12,7 +11,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
@@ -32,12 +30,6 @@ const (
 	slowFor = 10 * time.Minute
 	// slowTurn is how long a job in the slow queue goes on to further blocks.
 	slowTurn = 5 * time.Second
-
-	// A block is reported once its jobs have failed stuckTries times over stuckFor.
-	stuckTries = 3
-	stuckFor   = 20 * time.Second
-	// failureLasts forgets a block that is no longer tried here.
-	failureLasts = 3 * jobTimeout
 )
 
 var (
@@ -150,72 +142,4 @@ func threadTime() time.Duration {
 	var t unix.Timespec
 	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &t) // without that clock nothing is costly
 	return time.Duration(t.Nano())
-}
-
-// failure is the record of a block with which failed jobs have begun.
-type failure struct {
-	dataset     shard.DatasetID
-	tries       int
-	first, last time.Time
-	err         error
-}
-
-func (f *failure) stuck() bool {
-	return f.tries >= stuckTries && f.last.Sub(f.first) >= stuckFor || f.last.Sub(f.first) >= jobTimeout
-}
-
-// noteOutcome needs Node.mu.
-func (n *Node) noteOutcome(j job, err error) {
-	key := blockKey{j.shard, j.Inputs[0].ID}
-	if err == nil {
-		delete(n.failures, key)
-		return
-	}
-	f := n.failures[key]
-	if f == nil {
-		f = &failure{dataset: j.dataset, first: time.Now()}
-		n.failures[key] = f
-	}
-	f.tries++
-	f.last, f.err = time.Now(), err
-}
-
-// forgetFailures drops the records of a shard's blocks that are gone, and returns the
-// datasets that still have one there. It needs Node.mu.
-func (n *Node) forgetFailures(s logtypes.Shard, live func(shard.DatasetID, shard.BlockID) bool) map[shard.DatasetID]bool {
-	failing := map[shard.DatasetID]bool{}
-	for key, f := range n.failures {
-		switch {
-		case key.shard != s:
-		case live(f.dataset, key.id):
-			failing[f.dataset] = true
-		default:
-			delete(n.failures, key)
-		}
-	}
-	return failing
-}
-
-// Problem names a dataset whose compaction fails again and again, if there is one.
-func (n *Node) Problem() error {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	maps.DeleteFunc(n.failures, func(_ blockKey, f *failure) bool { return time.Since(f.last) > failureLasts })
-	var oldest *failure
-	var at logtypes.Shard
-	datasets := map[shard.DatasetID]bool{}
-	for key, f := range n.failures {
-		if !f.stuck() {
-			continue
-		}
-		datasets[f.dataset] = true
-		if oldest == nil || f.first.Before(oldest.first) {
-			oldest, at = f, key.shard
-		}
-	}
-	if oldest == nil {
-		return nil
-	}
-	return fmt.Errorf("compaction keeps failing in %d datasets, and goes on in the others. In dataset %s (tenant number/name), shard %d, it has failed %d times: %w",
-		len(datasets), oldest.dataset, at, oldest.tries, oldest.err)
 }

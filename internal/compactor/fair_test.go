@@ -13,7 +13,6 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
 	"github.com/lanternwatch/shardlog/internal/compactor/plan"
 	"github.com/lanternwatch/shardlog/internal/shard"
-	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 func jobOf(tenant shard.TenantID, start logtypes.Time) job {
@@ -69,21 +68,4 @@ func TestACostlySearchStopsAndItsTenantGoesToTheSlowQueue(t *testing.T) {
 	if !n.slow.take(7) || n.slow.take(7) {
 		t.Error("the slow queue must run one job at a time")
 	}
-}
-
-func TestABlockThatIsNoLongerTriedIsNotReported(t *testing.T) {
-	isolate.ExpectFailure(t, "FNL1", isolate.Limits{}, func(t *testing.T) {
-		simtime.Test(t, func(t *testing.T) {
-			n := &Node{failures: map[blockKey]*failure{}}
-			for range 10 {
-				n.noteOutcome(jobOf(7, 0), errors.New("cut off"))
-				time.Sleep(restAfterFailure)
-			}
-			time.Sleep(2 * time.Minute)
-			n.forgetFailures(0, func(shard.DatasetID, shard.BlockID) bool { return true })
-			if err := n.Problem(); err != nil {
-				t.Error(err)
-			}
-		})
-	})
 }

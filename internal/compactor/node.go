@@ -295,6 +295,7 @@ func (n *Node) take(j *job) bool {
 		n.searching++
 	}
 	n.jobsOf[tenant]++
+	n.noteStart(*j)
 	s := j.shard
 	n.waiting[s] = slices.DeleteFunc(n.waiting[s], func(other job) bool { return other.Inputs[0] == j.Inputs[0] })
 	if len(n.waiting[s]) == 0 {
