@@ -20,8 +20,10 @@ func (n *Node) ReserveWanted() int64 {
 
 // InFlight is the most that the node would still write if it learnt now that its disk is full, but for a rewrite that fits the reserve.
 // That includes what the next rewrite may have to write beyond the states as they were last counted.
+// It leaves out stranded entries. A later sequencer must send those again before they can commit, and the server holds room for that frame.
 func (n *Node) InFlight() int64 {
 	bytes := int64(n.wal.Backlog()+n.proposedBytes+n.uncommittedBytes) + n.possibleGrowth() // entries are written again as chunks
+	bytes -= 2 * min(n.space.stranded, int64(n.uncommittedBytes))
 	if n.space.rewrite != nil {
 		bytes += min(n.space.live-n.space.stateBytes, maxRewriteShareBytes)
 	}

@@ -24,6 +24,8 @@ type space struct {
 	stateBytes, growth int64
 	// uncounted is the bytes of the entries that have been applied since those were counted.
 	uncounted int64
+	// stranded is strandedBytes as of the last tick. Counting begins only when the node is low on space.
+	stranded int64
 	// recent is the bytes written in this period of Tuning.QuietAfter.
 	recent int64
 	// headers is what the last rewrite left beyond live, and so is no garbage that another would free.
@@ -125,6 +127,9 @@ func (n *Node) checkHealth() {
 
 func (n *Node) tickSpace() {
 	s, t := &n.space, &n.cfg.Tuning
+	if s.stranded > 0 || n.self.health&lowOnSpace != 0 && n.uncommittedBytes > 0 {
+		s.stranded = n.strandedBytes()
+	}
 	quiet := false
 	if n.now%t.QuietAfter == 0 {
 		quiet, s.recent = s.recent < max(t.QuietSlackBytes, s.live/16), 0

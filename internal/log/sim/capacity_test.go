@@ -119,11 +119,12 @@ func TestASequencerHandsOverToPeersThatAreLessShortOfRoom(t *testing.T) {
 
 // DSK5. It is cut off, and takes records until it is low on space. Only its successor's entries can replace those.
 func TestADeposedSequencerIsNotKeptShortOfRoomByItsOwnEntries(t *testing.T) {
-	for seed := range uint64(5) {
+	for seed := range uint64(10) {
 		playScript(t, seed, 3, 3, func(s script) {
 			s.expectService(true, 10*time.Second)
 			o := s.oracle(0)
 			deposed := o.sequencer
+			deposed.keepsCushion = seed >= 5 // CAP3
 			deposed.dir.SetCapacity(deposed.dir.Used() + s.tuning.HeadroomBytes + 48<<10)
 			s.runFor(time.Second)
 			s.cutOff(deposed)

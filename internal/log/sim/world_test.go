@@ -94,6 +94,9 @@ type world struct {
 
 // host is a machine, on which a log node may be running.
 type host struct {
+	// keepsCushion has room held for the entries in flight.
+	keepsCushion bool
+
 	index int
 	name  string
 	site  string
@@ -327,6 +330,11 @@ func (w *world) start(h *host) {
 	var tick func()
 	tick = func() {
 		space, _ := h.dir.Space()
+		if h.keepsCushion { // as the server's reserve does, for what is in flight
+			cushion := min(p.InFlight(), space.Free)
+			space.Free -= cushion
+			p.SetReserve(cushion)
+		}
 		p.SetFreeSpace(space.Free)
 		p.Tick()
 		if h.faulty && w.chance(0.05) {
