@@ -27,13 +27,14 @@ var errViolated = errors.New("the run failed")
 func main() {
 	var cli struct {
 		Run   runCommand   `cmd:"" default:"withargs" help:"Start a cluster here, load it, inject faults, and judge the record."`
+		Hosts hostsCommand `cmd:"" help:"The same for three whole hosts, of which one at a time is half alive. It needs root."`
 		Drive driveCommand `cmd:"" help:"Load a cluster that is already running, and keep the record. Faults come from elsewhere."`
 		Judge judgeCommand `cmd:"" help:"Judge a record."`
 	}
 	ctx := kong.Parse(&cli, kong.Vars{
 		"faults": strings.Join(nemesis.Kinds(), ", "), "attacks": strings.Join(hostile.Names(), ", "),
 		"dooms": strings.Join(nemesis.Dooms, ", "), "also": strings.Join(history.FurtherClients, ", "),
-		"features": strings.Join(history.Features, ", "),
+		"hostFaults": strings.Join(nemesis.HostFaults(), ", "), "features": strings.Join(history.Features, ", "),
 	})
 	ctx.FatalIfErrorf(ctx.Run())
 }
@@ -47,7 +48,8 @@ type loadFlags struct {
 	Also      []string      `help:"Further clients, or 'all': ${also}. Backups need a cluster that is started here, without TLS. These are not among 'all': ${features}."`
 	Pagers    bool          `help:"Have the rules notify stand-ins for PagerDuty and an Alertmanager too, which must end up believing what the rules say."`
 
-	elsewhere bool
+	elsewhere  bool
+	ownAddress string
 }
 
 // chooseClients checks the names in Also, and writes 'all' out.
@@ -67,13 +69,14 @@ func (f *loadFlags) chooseClients(canBackUp bool) error {
 }
 
 // connect waits for a cluster, and creates the run's datasets in it.
-func (f loadFlags) connect(t *nemesis.Topology, record *history.Recorder) (*drive.Driver, error) {
+func (f loadFlags) connect(t *nemesis.Topology, nodes drive.Nodes, record *history.Recorder) (*drive.Driver, error) {
 	if err := t.AwaitRepair(drive.Timeout); err != nil {
 		return nil, fmt.Errorf("the cluster did not start: %w", err)
 	}
 	return drive.New(drive.Config{
-		Seed: f.Seed, KeyWindow: time.Duration(t.KeyWindow), AdminToken: t.AdminToken, Nodes: nodesOf(t), Authority: t.Authority, Trust: t.Trust,
+		Seed: f.Seed, KeyWindow: time.Duration(t.KeyWindow), AdminToken: t.AdminToken, Nodes: nodes, Authority: t.Authority, Trust: t.Trust,
 		Rate: f.Rate, WatchRate: f.WatchRate, Ease: max(1, f.Ease), Length: f.Duration, Also: f.Also, Pagers: f.Pagers, Elsewhere: f.elsewhere,
+		OwnAddress: f.ownAddress,
 	}, record)
 }
 
@@ -135,7 +138,7 @@ func (c *driveCommand) Run() error {
 		return err
 	}
 	c.elsewhere = true
-	d, err := c.connect(t, record)
+	d, err := c.connect(t, nodesOf(t), record)
 	if err != nil {
 		return err
 	}

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -26,6 +25,7 @@ import (
 
 type runCommand struct {
 	loadFlags
+	workspace
 	Faults     []string      `help:"Kinds of fault; all by default: ${faults}."`
 	Then       []string      `help:"Kinds to inject once each, in this order, after those. They change nothing before them."`
 	Attacks    []string      `help:"Before the faults, have a hostile tenant make these attacks, or 'all': ${attacks}."`
@@ -46,29 +46,11 @@ type runCommand struct {
 	BlobFiles  string        `help:"With --blob-store: the folder in which the S3 server keeps objects, to be searched for what must be erased."`
 	Coding     *bool         `name:"erasure-coding" negatable:"" help:"Whether cold blobs are coded, as they are by default on seven blob nodes or more."`
 	Require    []string      `help:"Counters that must not stay at zero, as the report names them, such as query_shortcuts_total:pages. They show that a path was taken."`
-	Binary     string        `help:"The shardlog to check. By default it is built from this tree."`
 	NextBinary string        `help:"A build of the next cluster version, for the fault mixed-versions. By default it is linked from this tree."`
-	Dir        string        `help:"Where to keep the record and the nodes' logs. By default a temporary folder, which stays only if the run fails."`
 }
 
-const isolated = "SHARDLOG_CHECK_ISOLATED"
-
-// isolate runs this program again in a mount namespace of its own, so that no mount can outlive it.
-func isolate() (ran bool, err error) {
-	if os.Geteuid() != 0 || os.Getenv(isolated) != "" {
-		return false, nil
-	}
-	cmd := exec.Command("/proc/self/exe", os.Args[1:]...)
-	cmd.Env, cmd.Stdout, cmd.Stderr = append(os.Environ(), isolated+"=1"), os.Stdout, os.Stderr
-	cmd.SysProcAttr = &syscall.SysProcAttr{Unshareflags: syscall.CLONE_NEWNS, Pdeathsig: syscall.SIGKILL}
-	if cmd.Start() != nil {
-		return false, nil // not allowed, so the faults that need mounts are skipped
-	}
-	return true, cmd.Wait()
-}
-
-func (c *runCommand) Run() (err error) {
-	if ran, err := isolate(); ran {
+func (c *runCommand) Run() error {
+	if ran, err := isolate(syscall.CLONE_NEWNS); ran {
 		return err
 	}
 	if len(c.Nodes) != len(nemesis.Roles) {
@@ -80,49 +62,16 @@ func (c *runCommand) Run() (err error) {
 	if (c.BlobStore == "") != (c.BlobFiles == "") {
 		return errors.New("--blob-store and --blob-files go together")
 	}
-	if c.Dir == "" {
-		c.Dir, err = os.MkdirTemp("", "shardlog-check-")
-		if err != nil {
-			return err
-		}
-		defer func() {
-			if err == nil {
-				os.RemoveAll(c.Dir)
-			}
-		}()
-	}
-	c.Dir, err = filepath.Abs(c.Dir)
-	if err != nil {
-		return err
-	}
-	if err := os.MkdirAll(c.Dir, 0o700); err != nil {
-		return err
-	}
-	if c.Binary == "" {
-		c.Binary = filepath.Join(c.Dir, "shardlog")
-		if out, err := exec.Command("go", "build", "-o", c.Binary, "github.com/lanternwatch/shardlog/cmd/shardlog").CombinedOutput(); err != nil {
-			return fmt.Errorf("build shardlog: %w\n%s", err, out)
-		}
-	}
+	return c.judgeRun(c.loadFlags, c.KeyWindow, c.exercise)
+}
+
+func (c *runCommand) exercise(record *history.Recorder) error {
 	if c.NextBinary == "" && slices.Contains(slices.Concat(c.Faults, c.Then), "mixed-versions") {
 		c.NextBinary = filepath.Join(c.Dir, "shardlog-next")
 		if err := harness.Link(c.NextBinary, "next", int(version.Latest())+1); err != nil {
 			return err
 		}
 	}
-	path := filepath.Join(c.Dir, "history.jsonl")
-	fmt.Printf("seed %d, recording in %s\n", c.Seed, path)
-	record, err := history.Create(path, c.Seed, c.KeyWindow, c.Also)
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(c.exercise(record), record.Close()); err != nil {
-		return err
-	}
-	return (&judgeCommand{Record: path}).Run()
-}
-
-func (c *runCommand) exercise(record *history.Recorder) error {
 	cluster, err := nemesis.Start(nemesis.Config{
 		Binary: c.Binary, NextBinary: c.NextBinary, Dir: c.Dir, Nodes: [len(nemesis.Roles)]int(c.Nodes), Shards: c.Shards, Replicas: c.Replicas,
 		BlobStore: c.BlobStore, BlobFiles: c.BlobFiles, Alike: c.Alike, ErasureCoding: c.Coding,
@@ -132,7 +81,7 @@ func (c *runCommand) exercise(record *history.Recorder) error {
 		return err
 	}
 	defer cluster.Close()
-	d, err := c.connect(&cluster.Topology, record)
+	d, err := c.connect(&cluster.Topology, nodesOf(&cluster.Topology), record)
 	if err != nil {
 		return err
 	}

@@ -20,8 +20,7 @@ import (
 
 const (
 	levelKeys = 6
-	// The times that docs/alerts.md allows for a change of a rule that runs every second.
-	sentWithin       = 6 * time.Second
+	// sentAfterAnyFail takes the place of history.SentWithin once a fault has happened.
 	sentAfterAnyFail = 30 * time.Second
 )
 
@@ -47,7 +46,11 @@ var receivers = []string{"steady", "flaky"}
 func (d *Driver) newPager() (*pager, error) {
 	p, rng := &pager{Driver: d, called: true, told: map[[3]string]history.Change{}}, d.rand(7)
 	p.beliefs.open = map[[2]string]openAlert{}
-	p.receivers = httptest.NewServer(http.HandlerFunc(p.receive))
+	var err error
+	p.receivers, err = d.serveWebhook(p.receive)
+	if err != nil {
+		return nil, err
+	}
 	ready := d.within(Timeout, func() bool {
 		if !d.admin(rng, "PUT", "/v1/tenants/pager", struct{}{}, nil) {
 			return false
@@ -207,7 +210,7 @@ func (p *pager) readHistory(rng *rand.Rand, rule string) (changes []history.Chan
 // checkTimely raises a level that nothing else moves, and waits for both rules' changes.
 // Each receiver takes changes in order, so it has then had all the earlier ones too.
 func (p *pager) checkTimely() {
-	rng, key, limit := p.rand(8), levelKeys+p.checks, sentWithin
+	rng, key, limit := p.rand(8), levelKeys+p.checks, history.SentWithin
 	if p.checks > 0 || p.cfg.Elsewhere {
 		limit = sentAfterAnyFail
 	}

@@ -43,6 +43,8 @@ type Config struct {
 	Pagers    bool          // see beliefs.go
 	// Elsewhere says that others started the cluster, so it may not be allowed to call this machine.
 	Elsewhere bool
+	// OwnAddress is where the cluster reaches this process, if not on loopback.
+	OwnAddress string
 }
 
 // A Driver runs the clients of one run.

@@ -48,6 +48,7 @@ const (
 	Admin     Kind = "admin"
 	Visit     Kind = "visit"  // a call by or about a tenant that comes and goes
 	Alert     Kind = "alert"  // anything about the tenant that has alert rules
+	Signal    Kind = "signal" // an alert, from when its event was acknowledged until its webhook heard
 	Fault     Kind = "fault"  // from Sent until it was healed at Returned
 	Attack    Kind = "attack" // by a hostile tenant, named in Message, from Sent to Returned
 	Lapse     Kind = "lapse"  // something that was waited for did not happen
@@ -177,7 +178,8 @@ type FaultInfo struct {
 	// Outside marks a fault that another tool made, which bit if a client noticed it.
 	Outside bool `json:",omitzero"`
 	// Fatal marks a fault beyond the failure model, which is never healed.
-	Fatal bool `json:",omitzero"`
+	Fatal    bool      `json:",omitzero"`
+	Minority *Minority `json:",omitzero"`
 	// Repaired is when every node was ready and had all of its copies again.
 	Repaired Time `json:",omitzero"`
 }

@@ -28,6 +28,8 @@ const (
 	Alerts    Promise = "alerts"
 	Delivered Promise = "delivered"
 	Timely    Promise = "timely"
+	// Available is that calls succeed beside a half-alive host.
+	Available Promise = "available"
 	// Known is that a field, once saved, is never called unknown.
 	Known Promise = "known-fields"
 	// Restorable is all the promises on an answer, for a backup.

@@ -89,6 +89,7 @@ func Judge(ops []*history.Op) *Verdict {
 	v.checkStays()
 	v.checkAttacks()
 	v.checkAlerts()
+	v.checkMinorities()
 	for _, d := range v.datasets {
 		v.checkRepeats(d)
 		v.checkDeletePositions(d)
@@ -169,6 +170,9 @@ func (x Violation) at() history.Time {
 func (v *Verdict) show(op *history.Op) string {
 	if op.Kind == history.Lapse {
 		return fmt.Sprint(op.Sent, " ", op.Message)
+	}
+	if op.Kind == history.Signal {
+		return fmt.Sprint(op.Sent, "-", op.Returned, " ", op.Message)
 	}
 	if op.Kind == history.Alert {
 		seen, _ := json.Marshal(op.Alerting)

@@ -1,0 +1,74 @@
+package judge
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lanternwatch/shardlog/test/check/history"
+)
+
+// checkMinorities checks that a fault of one host soon costs no call and delays no alert.
+func (v *Verdict) checkMinorities() {
+	var faults []*history.Op
+	for _, op := range v.ops {
+		if op.Kind == history.Fault && op.Fault.Minority != nil {
+			faults = append(faults, op)
+		}
+	}
+	for _, fault := range faults {
+		v.checkServedBeside(fault)
+	}
+	for _, op := range v.ops {
+		if op.Kind == history.Signal {
+			v.checkSignal(op, faults)
+		}
+	}
+}
+
+func (v *Verdict) checkServedBeside(fault *history.Op) {
+	minority, from := fault.Fault.Minority, fault.Sent
+	if !minority.Harmless {
+		from = from.Add(history.ServedAfter)
+	}
+	var failed []*history.Op
+	calls, signals := 0, 0
+	for _, op := range v.ops {
+		if op.Kind == history.Signal && op.Returned > fault.Sent && op.Sent < fault.Returned {
+			signals++
+		}
+		route := history.Route{Node: op.Node, Postgres: op.Protocol == "postgres"}
+		if op.Node == "" || op.Sent < from || op.Sent > fault.Returned || slices.Contains(minority.Shunned, route) {
+			continue
+		}
+		calls++
+		if troubled(op) {
+			failed = append(failed, op)
+		}
+	}
+	if len(failed) > 0 {
+		last := failed[len(failed)-1]
+		v.violate(history.Available, fmt.Sprintf("%d of %d calls failed beside %s on %s, the last %.1fs after it began",
+			len(failed), calls, fault.Fault.Kind, fault.Message, time.Duration(last.Sent-fault.Sent).Seconds()), failed[0], last)
+	}
+	if calls < LeastPerDataset || signals == 0 {
+		v.violate(history.Valid, fmt.Sprintf("only %d calls and %d alerts were judged beside %s", calls, signals, fault.Fault.Kind))
+	}
+}
+
+// checkSignal lets the limit for an alert begin no earlier than AlertsAfter into a fault that it has met.
+func (v *Verdict) checkSignal(op *history.Op, faults []*history.Op) {
+	due, beside := op.Sent.Add(history.SentWithin), "no fault"
+	for _, fault := range faults {
+		if fault.Sent >= due || fault.Fault.Repaired < op.Sent {
+			continue
+		}
+		beside = fault.Fault.Kind + " on " + fault.Message
+		if !fault.Fault.Minority.Harmless {
+			due = max(due, fault.Sent.Add(history.AlertsAfter+history.SentWithin))
+		}
+	}
+	if op.Returned > due {
+		v.violate(history.Timely, fmt.Sprintf("an alert came %.1fs past its limit, beside %s", time.Duration(op.Returned-due).Seconds(), beside), op)
+	}
+}
