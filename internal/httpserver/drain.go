@@ -20,6 +20,7 @@ const CordonHeader = "Shardlog-Cordon"
 const (
 	CordonWarming  = "warming"
 	CordonSlow     = "slow"
+	CordonImpaired = "impaired"
 	CordonStopping = "stopping"
 )
 

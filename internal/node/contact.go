@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -35,6 +34,8 @@ type contact struct {
 	stretch    func(time.Duration) time.Duration
 	// silent is set if no shard answered the last time that they were asked.
 	silent atomic.Bool
+	// asking counts the calls that have not returned.
+	asking atomic.Int32
 	// hasZone tells whether other zones can be expected to go on without this one.
 	// If so, away is set from when the node is cut off until it has rejoined, and notify is told.
 	hasZone func() bool
@@ -45,7 +46,8 @@ type contact struct {
 func (n *node) watchContact(notify func(away bool)) {
 	c := &contact{log: n.log, shards: n.file.Shards, controlAge: n.view.Age, stretch: n.rpc().Stretch, notify: notify}
 	c.hasZone = func() bool { return n.zone() != "" }
-	n.tasks, n.problems = append(n.tasks, c.run), append(n.problems, c.problem)
+	n.tasks = append(n.tasks, c.run)
+	n.dependOn(c.problem)
 }
 
 func (c *contact) problem() error {
@@ -68,19 +70,24 @@ func (c *contact) run(ctx context.Context) error {
 	return nil
 }
 
+// reachesAShard goes by answers alone. It does not wait for its calls to fail, since a stuck client would never return them.
 func (c *contact) reachesAShard(ctx context.Context) bool {
+	if c.asking.Load() > contactShards {
+		return false
+	}
 	ctx, cancel := context.WithTimeout(ctx, c.stretch(contactTimeout))
 	defer cancel()
 	var reached atomic.Bool
-	var calls sync.WaitGroup
 	for _, s := range rand.Perm(c.shards)[:min(c.shards, contactShards)] {
-		calls.Go(func() {
+		c.asking.Add(1)
+		go func() {
+			defer c.asking.Add(-1)
 			if _, err := c.log.Committed(ctx, logtypes.Shard(s)); err == nil {
 				reached.Store(true)
 				cancel()
 			}
-		})
+		}()
 	}
-	calls.Wait()
+	<-ctx.Done()
 	return reached.Load()
 }

@@ -54,3 +54,27 @@ func TestANodeThatReachesNoLogIsDegraded(t *testing.T) {
 		}
 	})
 }
+
+// The calls ignore their deadlines, as they do when they wait for a lock.
+func TestANodeWhoseCallsNeverReturnIsDegraded(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		logs := logtest.New(func(s logtypes.Shard) log.Machine { return shard.NewMachine(shard.Layout{Shards: 4}, s) })
+		unstuck := make(chan struct{})
+		logs.SetHook(func(context.Context, logtest.Call) error {
+			<-unstuck
+			return nil
+		})
+		c := &contact{log: logs, shards: 4, stretch: rpc.Config{}.Stretch, controlAge: func() time.Duration { return time.Hour }}
+		c.hasZone = func() bool { return false }
+		go c.run(t.Context())
+		time.Sleep(time.Minute)
+		if err, calls := c.problem(), c.asking.Load(); err != errCutOff || calls > 2*contactShards {
+			t.Errorf("the problem is %v, and %d calls are out", err, calls)
+		}
+		close(unstuck)
+		time.Sleep(3 * time.Second)
+		if err := c.problem(); err != nil {
+			t.Error(err)
+		}
+	})
+}

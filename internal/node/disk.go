@@ -2,13 +2,28 @@ package node
 
 import (
 	"fmt"
+	"slices"
+	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 )
 
-// watchDisk has a storage node report how full its disk is, and warn well before it refuses writes.
+// A disk counts as hung once one operation has waited this long. A query node waits for reads in the middle of a query.
+const storageHungAfter, cacheHungAfter = 8 * time.Second, 3 * time.Second
+
+// hungDisk returns a problem that lasts while some operation is older than limit.
+func hungDisk(oldest func() time.Duration, limit time.Duration) func() error {
+	return func() error {
+		if age := oldest(); age >= limit {
+			return fmt.Errorf("its disk has not answered for %v: check the disk, or stop this node", age.Truncate(time.Second))
+		}
+		return nil
+	}
+}
+
+// watchDisk has a storage node report whether its disk has hung and how full it is, and warn well before it refuses writes.
 func (n *node) watchDisk() {
 	metrics := promauto.With(n.metrics)
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "shardlog_disk_free_bytes", Help: "Free space on the disk of this node's folder."}, func() float64 {
@@ -26,6 +41,8 @@ func (n *node) watchDisk() {
 		return 0
 	})
 	n.api.Warning = n.diskWarning
+	oldest := func() time.Duration { return max(n.diskWatch.OldestRead(), n.diskWatch.OldestWrite()) }
+	n.problems = slices.Insert(n.problems, 0, hungDisk(oldest, storageHungAfter))
 }
 
 func (n *node) diskWarning() string {

@@ -61,6 +61,8 @@ func (n *node) cordon() string {
 	switch {
 	case n.slow.Load():
 		return httpserver.CordonSlow
+	case n.impaired.Load():
+		return httpserver.CordonImpaired
 	case n.warming != nil && n.warming():
 		return httpserver.CordonWarming
 	}

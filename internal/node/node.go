@@ -67,14 +67,15 @@ type Config struct {
 
 // node is a process while it is put together.
 type node struct {
-	file     *cluster.File
-	filePath string
-	reloader cluster.Reloader
-	self     cluster.Node
-	dir      disk.Dir
-	tls      *certs.Identity // nil without TLS
-	dial     rpc.DialFunc
-	memory   int64
+	file      *cluster.File
+	filePath  string
+	reloader  cluster.Reloader
+	self      cluster.Node
+	dir       disk.Dir
+	diskWatch disk.Watch
+	tls       *certs.Identity // nil without TLS
+	dial      rpc.DialFunc
+	memory    int64
 	// now is the wall clock, which may be wrong. Roles that need the time go by clock.
 	now     func() time.Time
 	clock   *clock.Clock
@@ -100,6 +101,8 @@ type node struct {
 	checks []func() error
 	// problems report what keeps a running node from doing all of its job.
 	problems []func() error
+	// dependencies are those of the problems that may make it impaired: see impaired.go.
+	dependencies []func() error
 	// fenceWarning is set once a role that writes has connected to the blob store.
 	fenceWarning func() string
 	watchers     control.Watchers
@@ -108,8 +111,9 @@ type node struct {
 	handovers []func(context.Context)
 	lameDuck  httpserver.LameDuck
 	// warming is a query node's, and slow is as slow.go has it.
-	warming func() bool
-	slow    atomic.Bool
+	warming  func() bool
+	slow     atomic.Bool
+	impaired atomic.Bool
 	// ceiling counts an ingest node's requests, and is otherwise nil.
 	ceiling *memory.Ceiling
 }
@@ -272,6 +276,7 @@ func (n *node) openDir() (err error) {
 	if err != nil {
 		return err
 	}
+	n.dir = n.diskWatch.Wrap(n.dir)
 	lock, err := os.Open(n.self.Dir)
 	if err != nil {
 		return err

@@ -101,7 +101,7 @@ func (n *node) beIngest() error {
 	role := ingest.New(cfg, n.logger, n.metrics)
 	n.add(role)
 	n.handovers = append(n.handovers, role.Leave)
-	n.watchSlowness(func(context.Context, bool) {})
+	n.watchFitness(func(context.Context, bool) {})
 	ingestMembers.watch(n, role.SetMembers)
 	n.watchOverrides(cluster.Ingest, role.SetOverrides)
 	role.SetCompactors(compactorNames.founders(n.file))
@@ -139,7 +139,10 @@ func (n *node) beQuery() error {
 	cacheDir, err := disk.OpenDir(filepath.Join(n.self.Dir, "cache"))
 	if err != nil {
 		n.logger.Warn("going on without a disk cache", "error", err)
+	} else {
+		cacheDir = n.diskWatch.Wrap(cacheDir)
 	}
+	n.dependOn(hungDisk(n.diskWatch.OldestRead, cacheHungAfter)) // No query waits for a write.
 	n.collectOften(heapGoal{})
 	n.tasks = append(n.tasks, n.gauge.Run)
 	takeShortTimeSlices()
@@ -172,7 +175,7 @@ func (n *node) beQuery() error {
 // assignDuty tells a query node when to serve its shards.
 func (n *node) assignDuty(role *query.Node) {
 	n.warming, n.handovers = role.Warming, append(n.handovers, role.Leave)
-	n.watchSlowness(func(_ context.Context, slow bool) { role.ChangeDuty(func(d *query.Duty) { d.Slow = slow }) })
+	n.watchFitness(func(_ context.Context, unfit bool) { role.ChangeDuty(func(d *query.Duty) { d.Slow = unfit }) })
 	var version atomic.Uint64
 	n.watchers.Lists = append(n.watchers.Lists, func(list control.MemberList) {
 		table, _ := n.view.Placement().Table(cluster.Query)
@@ -190,7 +193,7 @@ func (n *node) assignDuty(role *query.Node) {
 	}
 }
 
-// cordonWorker has a worker give its shards up while it is slow, and when it stops.
+// cordonWorker has a worker give its shards up while it is slow or impaired, and when it stops.
 func (n *node) cordonWorker(set func(ctx context.Context, cordoned bool)) {
 	const timeout = 2 * time.Second
 	limited := func(ctx context.Context, cordoned bool) {
@@ -199,7 +202,7 @@ func (n *node) cordonWorker(set func(ctx context.Context, cordoned bool)) {
 		set(ctx, cordoned)
 	}
 	n.handovers = append(n.handovers, func(ctx context.Context) { limited(ctx, true) })
-	n.watchSlowness(limited)
+	n.watchFitness(limited)
 }
 
 func (n *node) servePostgres(reads *query.Node) error {

@@ -183,7 +183,7 @@ func (n *node) connectBlobs() (blob.Store, error) {
 	}
 	monitor := blobhealth.New(store, cfg)
 	n.add(monitor)
-	n.problems = append(n.problems, monitor.Problem)
+	n.dependOn(monitor.Problem)
 	if !cfg.Writes {
 		return monitor, nil
 	}

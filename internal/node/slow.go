@@ -115,28 +115,30 @@ func (n *node) watchSlowness(changed func(ctx context.Context, slow bool)) {
 //
 // A worker gives way to the other nodes on its machine, so it also stalls when those are merely busy. It asks only if one of them is slow.
 func (n *node) comparePeers(ctx context.Context) (well, asked int) {
-	ask := func(pick func(cluster.Member) bool) []operator.Condition {
-		var members []cluster.Member
-		for _, m := range n.view.Members() {
-			if m.Status == control.Active && pick(m.Member) {
-				members = append(members, m.Member)
-			}
-		}
-		rand.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
-		return n.api.Nodes.Conditions(ctx, members[:min(len(members), comparedPeers)], n.file.AdminToken)
-	}
 	servesClients := func(m cluster.Member) bool { return m.Role == cluster.Ingest || m.Role == cluster.Query }
 	if n.self.Role == cluster.Compactor || n.self.Role == cluster.Retention {
-		beside := ask(func(m cluster.Member) bool { return m.Machine() == n.self.Machine() && servesClients(m) })
+		beside := n.askSome(ctx, func(m cluster.Member) bool { return m.Machine() == n.self.Machine() && servesClients(m) })
 		if !slices.ContainsFunc(beside, func(c operator.Condition) bool { return c.Cordon == httpserver.CordonSlow }) {
 			return 0, 0
 		}
 	}
-	for _, c := range ask(func(m cluster.Member) bool { return m.Machine() != n.self.Machine() && m.Role == n.self.Role }) {
+	for _, c := range n.askSome(ctx, func(m cluster.Member) bool { return m.Machine() != n.self.Machine() && m.Role == n.self.Role }) {
 		asked++
 		if c.Ready && c.Stalled < wellShare {
 			well++
 		}
 	}
 	return well, asked
+}
+
+// askSome returns the conditions of a few of the active members that are picked.
+func (n *node) askSome(ctx context.Context, pick func(cluster.Member) bool) []operator.Condition {
+	var members []cluster.Member
+	for _, m := range n.view.Members() {
+		if m.Status == control.Active && pick(m.Member) {
+			members = append(members, m.Member)
+		}
+	}
+	rand.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
+	return n.api.Nodes.Conditions(ctx, members[:min(len(members), comparedPeers)], n.file.AdminToken)
 }

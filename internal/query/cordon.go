@@ -19,7 +19,8 @@ type Duty struct {
 	// Starting lasts until the node knows the members.
 	Starting bool
 	Draining bool
-	Slow     bool
+	// Slow is set while the node does its work much worse than its peers could, or not at all.
+	Slow bool
 	// CutOff is set while the node's zone is out of the others' reach, and they serve its shards.
 	CutOff   bool
 	Stopping bool
