@@ -205,6 +205,7 @@ func TestOpenAPIIsTrue(t *testing.T) {
 	s.try(admin, "POST /v1/cluster/recovery", `{"vouch": true}`).ok()
 	s.try(admin, "GET /v1/node/control", "").ok()
 	s.try(admin, "GET /v1/node/zones", "").ok()
+	s.try(admin, "GET /v1/node/members", "").ok()
 	s.try(admin, "GET /v1/node/condition", "").ok()
 	s.try(admin, "GET /v1/node/proof", "")
 	s.try(admin, "POST /v1/node/histories", "{}").ok()
