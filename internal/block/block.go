@@ -108,6 +108,9 @@ func Open(data []byte) (*Block, error) {
 // Data returns the block's bytes, which are read-only.
 func (b *Block) Data() []byte { return b.data }
 
+// Get is the Get of a block that is in memory.
+func (b *Block) Get(offset, length int64) ([]byte, error) { return b.data[offset:][:length], nil }
+
 // Column decodes column i, anew on each call.
 func (b *Block) Column(i int) (*Column, error) { return b.column(i, nil) }
 

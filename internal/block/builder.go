@@ -24,6 +24,10 @@ type Builder struct {
 	// fields[i] has name i. Those past the last name are empty and wait for reuse.
 	fields []*Field
 	spare  spareArrays
+	// marks is nil until a row has one. lastMark is the latest, and spelledMark is scratch space.
+	marks       *Field
+	lastMark    Mark
+	spelledMark [4 * len(Mark{})]byte
 }
 
 // spareArrays are lent to fields by kind. If each field kept its own, then blocks
@@ -108,7 +112,7 @@ func (b *Builder) EndRow(time int64) { b.times = append(b.times, time) }
 
 // Field finds or adds a field, which is valid until Reset.
 func (b *Builder) Field(name []byte) (*Field, error) {
-	if len(name) > MaxNameBytes || string(name) == TimeField {
+	if len(name) > MaxNameBytes || string(name) == TimeField || string(name) >= markName {
 		return nil, fmt.Errorf("a field cannot be named %q", name)
 	}
 	return b.field(name), nil
@@ -243,6 +247,9 @@ func (b *Builder) Encode(effort Effort) ([]byte, error) {
 		e.putNumbers(name, &f.numbers)
 		e.putTexts(name, f.textRows, f.codes, &f.entries.List, idShape{})
 	}
+	if f := b.marks; f != nil {
+		e.putTexts([]byte(markName), f.textRows, f.codes, &f.entries.List, idShape{})
+	}
 	return e.finish()
 }
 
@@ -255,9 +262,17 @@ func (b *Builder) byName() []uint32 {
 	return ids
 }
 
+// fieldsAndMarks returns the fields that are in use, and then the marks if there are any.
+func (b *Builder) fieldsAndMarks() []*Field {
+	if b.marks == nil {
+		return b.fields[:b.Fields()]
+	}
+	return append(slices.Clip(b.fields[:b.Fields()]), b.marks)
+}
+
 // Reset empties the builder and keeps its memory.
 func (b *Builder) Reset() {
-	for _, f := range slices.Backward(b.fields[:b.Fields()]) { // The first fields are mostly the fullest, and will borrow first.
+	for _, f := range slices.Backward(b.fieldsAndMarks()) { // The first fields are mostly the fullest, and will borrow first.
 		for _, n := range []*numbers{&f.bools, &f.numbers} {
 			if n.rows != nil {
 				n.reset()
@@ -270,7 +285,7 @@ func (b *Builder) Reset() {
 		}
 		*f = Field{spare: &b.spare}
 	}
-	b.times = b.times[:0]
+	b.times, b.marks = b.times[:0], nil
 	b.names.Reset()
 }
 
@@ -279,6 +294,9 @@ func (b *Builder) Size() int {
 	size := 8*cap(b.times) + b.names.Size()
 	for _, f := range b.fields {
 		size += int(unsafe.Sizeof(*f)) + f.numbers.size() + f.bools.size() + f.fieldTexts.size()
+	}
+	if b.marks != nil {
+		size += b.marks.fieldTexts.size()
 	}
 	for i := range b.spare.texts {
 		size += b.spare.texts[i].size()

@@ -20,8 +20,10 @@ type output struct {
 	sorted  bool
 	// hasDelimited calls for versionWithLayout.
 	hasDelimited bool
-	// marks, or the stripes in their place, and runs are as the header has them, and runLists counts the latter's columns.
-	marks, runs     []byte
+	// hasMarks calls for versionWithMarks.
+	hasMarks bool
+	// samples, or the stripes in their place, and runs are as the header has them, and runLists counts the latter's columns.
+	samples, runs   []byte
 	runLists        int
 	directory, body []byte
 	// written has where each field begins. They are put in the header's order at the end.
@@ -92,10 +94,15 @@ func (e *encoder) endColumn(start int, column *entry) {
 		o.written = append(o.written, writtenField{column.name, Span{From: len(o.directory)}, Span{From: start}})
 	}
 	o.columns, o.directory = o.columns+1, column.append(o.directory)
+	o.hasMarks = o.hasMarks || isMarkName(column.name)
+	fields := len(o.written)
+	if o.hasMarks {
+		fields--
+	}
 	switch {
 	case column.textBytes > MaxTextBytes:
 		o.err = tooLarge("field %q has more than %d bytes of text", column.name, MaxTextBytes)
-	case len(o.written) > MaxFields:
+	case fields > MaxFields:
 		o.err = tooLarge("more than %d fields", MaxFields)
 	case !column.valid(o.rows):
 		o.err = damaged("field %q was given an impossible value", column.name)
@@ -110,8 +117,8 @@ func (e *encoder) finish() ([]byte, error) {
 	}
 	filterStart := len(o.body)
 	o.sortFields()
-	tail, isLaidOut := o.marks, false
-	if index := e.putWordIndex(); index != nil || o.stripes != nil || o.bucket.Field != "" || o.hasDelimited {
+	tail, isLaidOut := o.samples, false
+	if index := e.putWordIndex(); index != nil || o.stripes != nil || o.bucket.Field != "" || o.hasDelimited || o.hasMarks {
 		tail, isLaidOut = o.layout(index), true
 	}
 	size := PrefixBytes + 1 + binary.MaxVarintLen32 + len(o.directory) + len(tail) + len(o.body)
@@ -122,7 +129,7 @@ func (e *encoder) finish() ([]byte, error) {
 	copy(b, magic)
 	b[3] = version
 	if o.sorted {
-		b[PrefixBytes] = markShift
+		b[PrefixBytes] = sampleShift
 	}
 	b = binary.AppendUvarint(b, uint64(o.columns))
 	parts := make([][]byte, 1, 2+len(o.written))
@@ -130,7 +137,9 @@ func (e *encoder) finish() ([]byte, error) {
 		b, parts = append(b, o.directory[f.directory.From:f.directory.To]...), append(parts, o.body[f.body.From:f.body.To])
 	}
 	b = append(b, tail...)
-	if isLaidOut {
+	if o.hasMarks {
+		b[3] = versionWithMarks
+	} else if isLaidOut {
 		b[3] = versionWithLayout
 	}
 	binary.LittleEndian.PutUint32(b[8:], uint32(len(b)))
@@ -142,7 +151,7 @@ func (e *encoder) finish() ([]byte, error) {
 
 // layout returns all that follows the entries in a header of versionWithLayout.
 func (o *output) layout(wordIndex []byte) (b []byte) {
-	b = o.marks
+	b = o.samples
 	if o.stripes == nil {
 		b = append(b, 0)
 	}

@@ -169,10 +169,10 @@ func (d *decoder) read(c *Column, e *entry, h *Header) {
 	}
 }
 
-// agrees checks times, which begin at row first, against the header's marks.
+// agrees checks times, which begin at row first, against the header's samples.
 func (h *Header) agrees(times *Column, first int) bool {
-	for i := max(first>>h.markShift, 1); i <= len(h.marks) && i<<h.markShift < first+times.Rows; i++ {
-		if row := i<<h.markShift - first; row >= 0 && times.Int(row) != h.marks[i-1] {
+	for i := max(first>>h.sampleShift, 1); i <= len(h.samples) && i<<h.sampleShift < first+times.Rows; i++ {
+		if row := i<<h.sampleShift - first; row >= 0 && times.Int(row) != h.samples[i-1] {
 			return false
 		}
 	}

@@ -10,7 +10,7 @@ func (b *Builder) DropRows(drop []bool) {
 		}
 	}
 	b.times = times
-	for _, f := range b.fields[:b.Fields()] {
+	for _, f := range b.fieldsAndMarks() {
 		for _, n := range [...]*numbers{&f.numbers, &f.bools} {
 			old := *n
 			n.reset()

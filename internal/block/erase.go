@@ -25,7 +25,7 @@ type erasure struct {
 // Erase returns a block's other rows in the layout that it has, if that is quicker
 // than a merge: the block is sorted or clustered, and few of its rows are dropped.
 func Erase(in MergeInput, effort Effort) (out *Block, ok bool, err error) {
-	b := in.Block
+	b := &Block{in.Block.withMarks(), in.Block.data}
 	n := 0
 	for _, word := range in.Drop {
 		n += bits.OnesCount64(word)

@@ -10,16 +10,16 @@ package block
 // # Header
 //
 //   - 3 bytes: `SLB`.
-//   - 1 byte: version: 4 if the block has a layout, and otherwise 2. Earlier builds wrote 3 for a word filter.
+//   - 1 byte: version: 5 if the block has marks, 4 if it has only a layout, and otherwise 2. Earlier builds wrote 3 for a word filter.
 //   - 4 bytes: checksum of the rest of the header.
 //   - 4 bytes: length of the whole header.
 //   - 4 bytes: rows.
-//   - 1 byte: mark-shift: 0, or 6 to 25 if the block is sorted, so that time never falls from row to row.
+//   - 1 byte: sample-shift: 0, or 6 to 25 if the block is sorted, so that time never falls from row to row.
 //   - uv: columns.
 //   - an entry for each: `time`, then the others by name and kind.
-//   - if sorted, a uv for each row k × 2^mark-shift, k > 0: its time's code, less the one before.
+//   - if sorted, a uv for each row k × 2^sample-shift, k > 0: its time's code, less the one before.
 //   - uv: in version 3, the pages of the word filter.
-//   - in version 4, the layout.
+//   - from version 4, the layout.
 //
 // Columns follow in the same order with no gaps, so lengths give offsets. A field has at most one column of each kind,
 // and a row has a value in at most one of them.
@@ -31,7 +31,7 @@ package block
 //	numeric = scale, sv base, uv span
 //	text    = uv entries, uv text-bytes, shape, uv filter-pages
 //
-// `count` is the rows that have a value. `length` and the checksums cover the column without its filter. The marks
+// `count` is the rows that have a value. `length` and the checksums cover the column without its filter. The samples
 // turn a range of times into a range of rows, and the pages turn that into a range of bytes.
 //
 // A number is stored as a code from 0 to `span`, so the entry also gives the least and greatest value.
@@ -54,7 +54,7 @@ package block
 //	values     = uints(count, span) | uints(count, entries - 1) | strings
 //	strings    = plain | ids
 //	plain      = uv shortest, uv spread, uints(entries, spread), text
-//	           | 0, 0, uv length, zstd frame   in version 4, if there is any text: each string, then the byte 0xff
+//	           | 0, 0, uv length, zstd frame   from version 4, if there is any text: each string, then the byte 0xff
 //	text       = 0, bytes | 1, uv length, S2 block | 2, uv length, zstd frame | 3, prefix-length, prefix, plane(what follows it in each)
 //	ids        = form, prefix-length, prefix, (form 0: the ids back to back | form 1: plane(entries) for each byte of an id)
 //
@@ -89,8 +89,14 @@ package block
 //
 // Blocks that will soon be merged again use S2 and packed bits, or patches if a few outliers would widen every value.
 // Blocks that are kept use patches, Huffman coding, zstd and filters where those pay. Writers aim at pages of 12 to 24
-// KiB, five times that for strings, up to eight times more to fit 1,024 long ones in a kept block, and a mark for
+// KiB, five times that for strings, up to eight times more to fit 1,024 long ones in a kept block, and a sample for
 // every 16,384 rows.
+//
+// # Marks
+//
+// In version 5, which needs cluster version 4, the last column has the rows' marks: see Mark. It is a string column
+// named by the single byte 0xff, of shape 4 with no prefix. It has no filter, no runs and no tokens in the word index,
+// and does not count as a field.
 //
 // # Filter
 //
@@ -141,7 +147,7 @@ package block
 // # What readers check
 //
 // Checksums catch damage. Behind them, readers check every size, that codes are within their span, that presence
-// agrees with `count`, and that sorted times are and agree with the marks. So no bytes can crash a reader or put a
+// agrees with `count`, and that sorted times are and agree with the samples. So no bytes can crash a reader or put a
 // value outside its entry's bounds. They do not check that strings are UTF-8 and distinct, or that a filter, an index
 // or a layout is true of the rows: whoever can forge checksums can write any events anyway.
 //

@@ -22,11 +22,13 @@ const (
 	versionWithWords = 3
 	// versionWithLayout may be clustered or of a bucket, and may end with a word index.
 	versionWithLayout = 4
+	// versionWithMarks has a layout too, and its last column holds the rows' marks. It needs cluster version 4.
+	versionWithMarks = 5
 
 	// kindBits is the part of an entry's kind byte that is not its shift.
 	kindBits = 3
 
-	maxColumns     = 1 + MaxFields*int(numKinds-1)
+	maxColumns     = 2 + MaxFields*int(numKinds-1)
 	minEntryBytes  = 10
 	maxHeaderBytes = MaxBytes / 4
 
@@ -55,14 +57,16 @@ type Header struct {
 	// Entries stay encoded: a query wants a few of several hundred.
 	raw    []byte
 	places []place
+	// hasMarks is set if the array of places goes on with the column of marks.
+	hasMarks bool
 	// tags has a byte of hash for each name. A small block is seldom in the
 	// processor's cache, and a search of the names would miss it at every step.
 	tags []byte
-	// marks[i] is the time of row (i+1) << markShift, if the block is sorted.
-	marks     []int64
-	markShift uint8
-	stripes   []stripe
-	runs      []runList
+	// samples[i] is the time of row (i+1) << sampleShift, if the block is sorted.
+	samples     []int64
+	sampleShift uint8
+	stripes     []stripe
+	runs        []runList
 	// largestProse is the most TextBytes of a column that is not packed.
 	largestProse int
 
@@ -204,8 +208,8 @@ func HeaderBytes(prefix []byte) (int, error) {
 	if len(prefix) < PrefixBytes || string(prefix[:3]) != magic {
 		return 0, damaged("not a block")
 	}
-	if prefix[3] < version || prefix[3] > versionWithLayout {
-		return 0, damaged("format version %d, and this build reads %d to %d", prefix[3], version, versionWithLayout)
+	if prefix[3] < version || prefix[3] > versionWithMarks {
+		return 0, damaged("format version %d, and this build reads %d to %d", prefix[3], version, versionWithMarks)
 	}
 	n := int(binary.LittleEndian.Uint32(prefix[8:]))
 	if n <= PrefixBytes || n > maxHeaderBytes {
@@ -229,17 +233,20 @@ func ReadHeader(data []byte) (*Header, error) {
 	}
 	h := &Header{Rows: int(binary.LittleEndian.Uint32(data[12:])), Bytes: int64(n), raw: slices.Clone(data[:n])}
 	c := cursor{data: h.raw, at: PrefixBytes}
-	h.markShift = uint8(c.count(maxShift))
-	h.Sorted = h.markShift != 0
+	h.sampleShift = uint8(c.count(maxShift))
+	h.Sorted = h.sampleShift != 0
 	h.places = make([]place, c.count(min(maxColumns, n/minEntryBytes)))
 	h.readEntries(&c)
+	if data[3] == versionWithMarks && !c.failed() {
+		h.hideMarks(&c)
+	}
 	if h.Sorted && !c.failed() {
-		h.readMarks(&c)
+		h.readSamples(&c)
 	}
 	if data[3] == versionWithWords && !c.failed() {
 		h.Bytes += int64(c.count(int(MaxBytes-h.Bytes)/filterPageBytes) * filterPageBytes) // its word filter, which is not read
 	}
-	if data[3] == versionWithLayout && !c.failed() {
+	if data[3] >= versionWithLayout && !c.failed() {
 		h.readStripes(&c)
 		h.readRuns(&c)
 		h.Bucket.read(&c)
@@ -265,8 +272,10 @@ func (h *Header) readEntries(c *cursor) {
 		h.places[i] = place{uint32(c.at), uint32(h.Bytes)}
 		e.read(c)
 		h.Bytes += int64(e.length + e.filterPages*filterPageBytes)
-		h.TextBytes += int64(e.textBytes)
-		h.LargestTextBytes = max(h.LargestTextBytes, int64(e.textBytes))
+		if !isMarkName(e.name) {
+			h.TextBytes += int64(e.textBytes)
+			h.LargestTextBytes = max(h.LargestTextBytes, int64(e.textBytes))
+		}
 		if e.shapeCode == 0 {
 			h.largestProse = max(h.largestProse, e.textBytes)
 		}
@@ -285,25 +294,25 @@ func (h *Header) readEntries(c *cursor) {
 	}
 }
 
-func (h *Header) readMarks(c *cursor) {
-	n := (h.Rows - 1) >> h.markShift
-	if h.markShift < minShift || n > len(c.data)-c.at {
-		c.fail("impossible marks")
+func (h *Header) readSamples(c *cursor) {
+	n := (h.Rows - 1) >> h.sampleShift
+	if h.sampleShift < minShift || n > len(c.data)-c.at {
+		c.fail("impossible samples of time")
 		return
 	}
 	if n == 0 {
 		return
 	}
 	e, code := h.entry(TimeColumn), uint64(0)
-	h.marks = make([]int64, n)
-	for i := range h.marks {
+	h.samples = make([]int64, n)
+	for i := range h.samples {
 		step := c.uvarint()
 		if step > e.span-code {
-			c.fail("impossible marks")
+			c.fail("impossible samples of time")
 			return
 		}
 		code += step
-		h.marks[i] = (e.base + int64(code)) * intPowers[e.scale]
+		h.samples[i] = (e.base + int64(code)) * intPowers[e.scale]
 	}
 }
 
@@ -378,7 +387,7 @@ func nameTag(name string) byte { return byte(xxh3.HashString(name)) }
 
 // Size is the memory that the header holds, in bytes.
 func (h *Header) Size() int {
-	return int(unsafe.Sizeof(*h)) + cap(h.raw) + 9*cap(h.places) + 8*cap(h.marks) + 24*cap(h.stripes) + 32*cap(h.runs) + 4*cap(h.wordStarts) + 24*cap(h.zoned)
+	return int(unsafe.Sizeof(*h)) + cap(h.raw) + 9*cap(h.places) + 8*cap(h.samples) + 24*cap(h.stripes) + 32*cap(h.runs) + 4*cap(h.wordStarts) + 24*cap(h.zoned)
 }
 
 // viewString is for bytes that will never change again.

@@ -134,7 +134,7 @@ func (w *mergeWriter) listFields() []mergedField {
 	w.names.Reset()
 	fields := w.fields[:0]
 	for i, in := range w.inputs {
-		for _, at := range in.Block.places[TimeColumn+1:] {
+		for _, at := range in.Block.storedPlaces()[TimeColumn+1:] {
 			var e entry
 			e.readStart(&cursor{data: in.Block.raw, at: int(at.entry)})
 			n := int(w.names.Intern(e.name))

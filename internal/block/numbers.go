@@ -71,7 +71,7 @@ func (e *encoder) putTimes(times []int64) {
 		// Events that give no time share one, and millions of them fit in a body.
 		var one [1]int64
 		divide(one[:], times[:1], scale)
-		e.marks = make([]byte, (len(times)-1)>>markShift)
+		e.samples = make([]byte, (len(times)-1)>>sampleShift)
 		e.endColumn(len(e.body), &entry{name: []byte(TimeField), kind: Time, count: len(times), scale: scale, base: one[0]})
 		return
 	}
@@ -88,16 +88,16 @@ func (e *encoder) putTimes(times []int64) {
 	e.putScaledTimes(e.vals, scale)
 }
 
-// putScaledTimes writes the column, and the marks that a sorted or clustered block's header must have.
+// putScaledTimes writes the column, and the samples that a sorted or clustered block's header must have.
 func (e *encoder) putScaledTimes(times []int64, scale uint8) {
 	e.inRuns = true
 	e.putInts([]byte(TimeField), Time, nil, times, scale)
 	e.inRuns = false
 	if e.stripes != nil {
-		e.marks = appendStripes(e.marks, e.stripes, times)
+		e.samples = appendStripes(e.samples, e.stripes, times)
 	}
-	for step := 1 << markShift; e.sorted && step < len(times); step += 1 << markShift {
-		e.marks = binary.AppendUvarint(e.marks, uint64(times[step]-times[step-1<<markShift]))
+	for step := 1 << sampleShift; e.sorted && step < len(times); step += 1 << sampleShift {
+		e.samples = binary.AppendUvarint(e.samples, uint64(times[step]-times[step-1<<sampleShift]))
 	}
 }
 

@@ -25,8 +25,8 @@ var (
 	pageBytes = 12 << 10
 	// textPageFactor makes pages of strings larger, as they are compressed apart.
 	textPageFactor = 5
-	// markShift says how many rows lie between the times that a sorted block's header gives.
-	markShift uint8 = 14
+	// sampleShift says how many rows lie between the times that a sorted block's header gives.
+	sampleShift uint8 = 14
 )
 
 // shiftFor cuts n things, which take so many bytes together, into pages of at least target bytes.
@@ -146,12 +146,12 @@ func (h *Header) Between(least, greatest int64) Span {
 		from := min(rows.From, h.Rows-1)
 		return h.aligned(Span{from, max(rows.To, from+1)})
 	}
-	from := sort.Search(len(h.marks), func(i int) bool { return h.marks[i] >= least })
-	to := from + sort.Search(len(h.marks)-from, func(i int) bool { return h.marks[from+i] > greatest })
-	if to == len(h.marks) {
-		return Span{from << h.markShift, h.Rows}
+	from := sort.Search(len(h.samples), func(i int) bool { return h.samples[i] >= least })
+	to := from + sort.Search(len(h.samples)-from, func(i int) bool { return h.samples[from+i] > greatest })
+	if to == len(h.samples) {
+		return Span{from << h.sampleShift, h.Rows}
 	}
-	return Span{from << h.markShift, (to + 1) << h.markShift}
+	return Span{from << h.sampleShift, (to + 1) << h.sampleShift}
 }
 
 // AllIn reports whether a span has all the rows that may have times from least to greatest.

@@ -11,9 +11,9 @@ const tinyPages = 2
 
 // varyLayout has small blocks written as large ones are, and read with and without vectors.
 func varyLayout(t testing.TB, seed uint64) {
-	bytes, shift, vectors := pageBytes, markShift, hasVectors
-	t.Cleanup(func() { pageBytes, markShift, hasVectors = bytes, shift, vectors })
-	pageBytes, markShift = []int{12 << 10, 300, 4}[seed%3], uint8(minShift+seed%5)
+	bytes, shift, vectors := pageBytes, sampleShift, hasVectors
+	t.Cleanup(func() { pageBytes, sampleShift, hasVectors = bytes, shift, vectors })
+	pageBytes, sampleShift = []int{12 << 10, 300, 4}[seed%3], uint8(minShift+seed%5)
 	hasVectors = canUseVectors && seed%7 != 0
 }
 
@@ -103,7 +103,7 @@ func TestSpansHaveTheirTimesAndTheSameValuesAsWholeColumns(t *testing.T) {
 				}
 			}
 		}
-		if b.Sorted && rows.Len() > inside+2<<markShift {
+		if b.Sorted && rows.Len() > inside+2<<sampleShift {
 			t.Fatalf("%v for %d rows", rows, inside)
 		}
 		for i := range b.NumColumns() {

@@ -73,7 +73,11 @@ func (e *encoder) putTexts(name []byte, rows, codes []uint32, entries *intern.Li
 	}
 	column := entry{
 		name: name, kind: String, count: len(rows), entries: n, textBytes: len(entries.Data),
-		shapeCode: t.shape.code(), filterPages: filterPages(e.effort, n, len(rows)),
+		shapeCode: t.shape.code(),
+	}
+	isField := !isMarkName(name) // no query searches the marks
+	if isField {
+		column.filterPages = filterPages(e.effort, n, len(rows))
 	}
 	stored, target := len(entries.Data)+n, textPageFactor*pageBytes
 	if t.shape.bytes != 0 {
@@ -91,6 +95,9 @@ func (e *encoder) putTexts(name []byte, rows, codes []uint32, entries *intern.Li
 	e.endColumn(start, &column)
 	if column.filterPages > 0 {
 		e.putFilter(&column, entries, t.shape, t.packed)
+	}
+	if !isField {
+		return
 	}
 	if !column.direct() {
 		e.listRuns(&column, rows, codes, entries, &t)

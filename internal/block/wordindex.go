@@ -138,7 +138,7 @@ func (e *encoder) putWordIndex() (directory []byte) {
 		e.body = binary.LittleEndian.AppendUint32(e.body, crc32c.Update(wordSeed+uint32(page), e.body[start:]))
 		directory, entries = binary.AppendUvarint(directory, uint64(len(e.body)-start)), entries[n:]
 	}
-	if len(e.directory)+len(e.marks)+len(e.runs)+len(directory)+len(e.body) > MaxBytes-1024 {
+	if len(e.directory)+len(e.samples)+len(e.runs)+len(directory)+len(e.body) > MaxBytes-1024 {
 		e.body = e.body[:begin]
 		return nil
 	}

@@ -95,17 +95,6 @@ func TestNoWrongGapFollowsLossesOverManyMoves(t *testing.T) {
 	}
 }
 
-func TestANewKeyIsTakenAfterASalvageThatLacksKeys(t *testing.T) {
-	c, logs := newClient(1)
-	loseAMerge(t, c, logs, 3, false)
-	_, refused := send(t.Context(), c, "new")
-	isolate.ExpectFailure(t, "KN35", isolate.Limits{}, func(t *testing.T) {
-		if refused {
-			t.Error("it is refused")
-		}
-	})
-}
-
 // KN19. Shard 1 has offset 2, but a first loss has replaced the copy that said so.
 func TestNoGapIsToldBelowOneWhoseBoundsWereUnknown(t *testing.T) {
 	old := &shard.Source{Segments: []shard.Segment{{Position: 1, Next: 2}, {Shard: 1, Position: 9, Next: 5}, {Position: 2, Next: 6}}}

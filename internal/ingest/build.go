@@ -66,19 +66,19 @@ func (n *Node) build(ctx context.Context, batches []*batch) (*writer.Block, erro
 
 	events := builders.Get()
 	defer putBuilder(events)
-	var repeated repeats
-	if err := n.parseAll(events, batches, work, &repeated); err != nil {
+	marks := marker{writesMarks: n.datasets.WritesMarks()}
+	if err := n.parseAll(events, batches, work, &marks); err != nil {
 		return nil, err
 	}
 	limits := n.cfg.Limits(first.tenant.ID)
 	if err := limits.Check(quota.ValueBytes, int64(events.LongestText(int(limits.Get(quota.ValueBytes))))); err != nil && !first.isRepeat {
 		return nil, err
 	}
-	if repeated.rows != nil {
+	if marks.leftOut != nil {
 		if len(batches) > 1 {
 			return nil, errSharedEvents
 		}
-		events.DropRows(repeated.rows)
+		events.DropRows(marks.leftOut)
 	}
 	if len(batches) == 1 && !first.mayHashAgain() && first.identity.isZero() {
 		first.sent.free()
@@ -94,6 +94,7 @@ func (n *Node) build(ctx context.Context, batches []*batch) (*writer.Block, erro
 		n.logger.Error("cannot encode a block", "dataset", first.dataset, "error", err)
 		return nil, apierr.New(apierr.Internal, "%w", err)
 	}
+	marks.describe(out, batches)
 	first.held.Adjust(len(out.Bytes))
 	if len(batches) == 1 {
 		first.own = out
@@ -109,7 +110,7 @@ func (b *batch) dropBlock() {
 	b.own = nil
 }
 
-func (n *Node) parseAll(events *block.Builder, batches []*batch, work *workspace, repeated *repeats) error {
+func (n *Node) parseAll(events *block.Builder, batches []*batch, work *workspace, marks *marker) error {
 	parser := event.NewParser(events)
 	defer parser.Close()
 	for i, b := range batches {
@@ -121,7 +122,7 @@ func (n *Node) parseAll(events *block.Builder, batches []*batch, work *workspace
 			return err
 		}
 		b.rows = events.Rows() - before
-		repeated.note(b, events)
+		marks.note(b, events)
 		if !b.charged {
 			if err := n.chargeRates(b); err != nil {
 				return err
@@ -192,7 +193,6 @@ func encode(events *block.Builder, batches []*batch) (*writer.Block, error) {
 	out.Epoch = batches[0].epoch
 	for _, b := range batches {
 		out.Batches, out.Arrivals = append(out.Batches, b.Batch), append(out.Arrivals, b.arrival)
-		out.Claims = append(out.Claims, &b.claims)
 		if b.epoch != out.Epoch {
 			out.Epoch = 0
 		}

@@ -14,7 +14,7 @@ import (
 // Repeat is some events that a shipper's try has not saved itself.
 type Repeat struct {
 	Dataset string
-	// Keys are those that their batch may have. The first that is known is taken.
+	// Keys are those that their batch may have. The first that is known is taken. There are none if it was not saved.
 	Keys []string
 	// These are as in Request.
 	Format          event.Format
@@ -36,7 +36,7 @@ func (n *Node) Confirm(ctx context.Context, t Tenant, r Repeat) ([]writer.Fate, 
 	}
 	var lost map[shard.EventID]bool
 	for row, fate := range fates {
-		if fate == writer.Lost {
+		if fate == writer.Unsaved && len(r.Keys) > 0 {
 			lazymap.Put(&lost, events[row], true)
 			fates[row] = writer.Kept
 		}
@@ -44,7 +44,7 @@ func (n *Node) Confirm(ctx context.Context, t Tenant, r Repeat) ([]writer.Fate, 
 	if lost != nil { // Their claims make them count once, so any unused key will do.
 		_, err = n.Ingest(ctx, t, Request{
 			Dataset: r.Dataset, Key: rand.Text(), Format: r.Format, Body: bytes.NewBuffer(r.Text), Text: r.Text, Length: int64(len(r.Text)),
-			Prepaid: true, ConversionBytes: r.ConversionBytes, Identity: r.Identity, lost: lost,
+			Prepaid: true, ConversionBytes: r.ConversionBytes, KeyIsHash: true, Identity: r.Identity, lost: lost,
 		})
 	}
 	return fates, err
@@ -57,22 +57,30 @@ func (n *Node) fates(ctx context.Context, t Tenant, id shard.DatasetID, r Repeat
 	for i := 0; i < len(r.Keys) && own == nil && err == nil; i++ {
 		own, err = n.datasets.HolderOf(asking, id, shard.KeyOf(r.Keys[i]))
 	}
-	if err != nil || r.Identity.isZero() && (own == nil || own.IsUntouched()) {
+	if err != nil || r.Identity.isZero() && len(r.Keys) == 0 {
 		return nil, nil, err
+	}
+	if r.Identity.isZero() && own != nil {
+		if untouched, err := n.datasets.IsUntouched(asking, id, own); untouched || err != nil {
+			return nil, nil, err
+		}
 	}
 	held := n.memory.Reserve(t.ID)
 	defer held.Release()
 	held.Beside(r.ConversionBytes)
-	b := &batch{
+	repeat, _, err := n.buildRepeat(ctx, &batch{
 		tenant: t, dataset: id, format: r.Format, text: r.Text, identity: r.Identity, arrival: n.cfg.Now().UnixNano(),
-		held: held, sent: buffer{held: held}, queueTimeout: n.overload.queueTimeout(t.ID), charged: true, isRepeat: true, rowIDs: []shard.EventID{},
-	}
-	whole, err := n.build(ctx, []*batch{b})
+		held: held, sent: buffer{held: held}, queueTimeout: n.overload.queueTimeout(t.ID),
+	})
 	if err != nil {
 		return nil, nil, err
 	}
-	ctx, cancel = context.WithTimeout(ctx, n.saveTimeout(whole))
+	repeat.WasSaved, repeat.Own = len(r.Keys) > 0, own
+	for _, key := range r.Keys {
+		repeat.Marks = append(repeat.Marks, markOfKey(shard.KeyOf(key)))
+	}
+	ctx, cancel = context.WithTimeout(ctx, n.saveTimeout(repeat.Block))
 	defer cancel()
-	fates, err = n.datasets.Fates(ctx, id, own, whole, b.rowIDs)
-	return b.rowIDs, fates, err
+	fates, err = n.datasets.Fates(ctx, id, repeat)
+	return repeat.Events, fates, err
 }

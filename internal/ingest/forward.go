@@ -25,7 +25,8 @@ import (
 
 const (
 	methodForward = "ingest.forward.1"
-	// methodForwardIdentified has the batch's EventIdentity before the rest. Its reply ends with the rows left out.
+	// methodForwardIdentified is for a key that is a hash of the request. It has the batch's
+	// EventIdentity before the rest, which may be zero only from cluster version 4. Its reply ends with the rows left out.
 	methodForwardIdentified = "ingest.forward-identified.1"
 	// maxForwardBytes is about where sending a body again costs what its own block would.
 	maxForwardBytes = affinity.MaxBodyBytes
@@ -123,7 +124,7 @@ func (n *Node) forward(ctx context.Context, addr string, b *batch) (Receipt, err
 	end := n.slowGatherers.Watch(addr, n.cfg.Linger+slowForward, n.metrics.ejections.Inc)
 	began, stuck := time.Now(), time.AfterFunc(n.cfg.Linger+stuckForward, func() { n.shun(addr) })
 	method, head := methodForward, []byte(nil)
-	if !b.identity.isZero() {
+	if !b.identity.isZero() || b.keyIsHash && n.datasets.WritesMarks() {
 		method, head = methodForwardIdentified, wire.AppendBytes(wire.AppendString(nil, b.identity.Field), b.identity.IDs)
 		head = append(head, b.identity.Scope[:]...)
 	}
@@ -201,24 +202,27 @@ func readHead(r *wire.Reader) *batch {
 func (n *Node) Leave(ctx context.Context) { n.gathering.AwaitQuiet(ctx) }
 
 func (n *Node) handleForward(ctx context.Context, req []byte) (rpc.Reply, error) {
-	return n.serveForward(ctx, wire.NewReader(req), EventIdentity{})
+	return n.serveForward(ctx, wire.NewReader(req), nil)
 }
 
 func (n *Node) handleForwardIdentified(ctx context.Context, req []byte) (rpc.Reply, error) {
 	r := wire.NewReader(req)
 	identity := EventIdentity{Field: r.Text(), IDs: r.Bytes()}
 	copy(identity.Scope[:], r.Raw(len(identity.Scope)))
-	return n.serveForward(ctx, r, identity)
+	return n.serveForward(ctx, r, &identity)
 }
 
-func (n *Node) serveForward(ctx context.Context, r *wire.Reader, identity EventIdentity) (rpc.Reply, error) {
+// serveForward takes an identity only with methodForwardIdentified.
+func (n *Node) serveForward(ctx context.Context, r *wire.Reader, identity *EventIdentity) (rpc.Reply, error) {
 	n.gathering.Begin()
 	defer n.gathering.End()
 	if n.cfg.Cordoned != nil && n.cfg.Cordoned() {
 		return rpc.Reply{}, rpc.Errorf(codeCordoned, "the gatherer is cordoned")
 	}
 	b := readHead(r)
-	b.identity = identity
+	if identity != nil {
+		b.keyIsHash, b.identity = true, *identity
+	}
 	sent := r.Rest()
 	if err := r.Err(); err != nil {
 		return rpc.Reply{}, err
@@ -233,7 +237,7 @@ func (n *Node) serveForward(ctx context.Context, r *wire.Reader, identity EventI
 	}
 	reply := wire.AppendUvarint(wire.AppendUvarint(wire.AppendUvarint(nil, receipt.Events), receipt.Shard), receipt.Position)
 	reply = wire.AppendBool(wire.AppendBool(reply, receipt.Duplicate), b.mayLinger)
-	if !identity.isZero() {
+	if identity != nil {
 		reply = wire.AppendString(reply, receipt.leftOutRows)
 	}
 	return rpc.Reply{Parts: [][]byte{reply}}, nil

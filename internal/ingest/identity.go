@@ -13,6 +13,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/idempotency"
 	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
 // EventIdentity says which of a keyed batch's events have an id. One with the id, the time and the
@@ -70,54 +71,7 @@ func (b *batch) eachEventID(events *block.Builder, visit func(row int, id shard.
 	}
 }
 
-// repeats are the rows of a block that are saved already, or are in it twice.
-type repeats struct {
-	seen map[shard.EventID]bool
-	rows []bool // nil if there are none
-}
-
-// note follows the parsing of each batch, and sets the events that it must claim.
-func (r *repeats) note(b *batch, events *block.Builder) {
-	if b.rowIDs != nil {
-		b.held.Adjust(b.rows * len(shard.EventID{}))
-		b.rowIDs = make([]shard.EventID, b.rows)
-	}
-	if b.identity.isZero() {
-		return
-	}
-	if b.rowIDs != nil {
-		b.eachEventID(events, func(row int, id shard.EventID) { b.rowIDs[row] = id })
-		return
-	}
-	if r.seen == nil {
-		r.seen = make(map[shard.EventID]bool, b.rows)
-	}
-	if b.claims.Events == nil {
-		b.held.Adjust(b.rows * len(shard.EventID{}))
-	}
-	b.claims.Events, b.leftOut, b.leftOutRows = make([]shard.EventID, 0, b.rows), 0, nil
-	b.claims.AreLost = b.lost != nil
-	first, isRepeat := events.Rows()-b.rows, slices.Repeat([]bool{b.lost != nil}, b.rows)
-	b.eachEventID(events, func(row int, id shard.EventID) {
-		isRepeat[row-first] = r.seen[id] || b.claims.Saved[id] || b.lost != nil && !b.lost[id]
-		if events.Time(row) == b.arrival {
-			b.claims.Arrival = b.arrival
-		}
-		if !isRepeat[row-first] {
-			r.seen[id], b.claims.Events = true, append(b.claims.Events, id)
-		}
-	})
-	for i, repeated := range isRepeat {
-		if repeated {
-			r.rows = append(r.rows, make([]bool, events.Rows()-len(r.rows))...)
-			r.rows[first+i] = true
-			b.leftOut++
-			b.leftOutRows = append(append(b.leftOutRows, make([]byte, i-len(b.leftOutRows))...), 1)
-		}
-	}
-}
-
-// resolveClaims is for a batch of which others have claimed some events. Unless that ends in a receipt, it must be built and saved again.
+// resolveClaims is for a batch of which others have claimed or saved some events. Unless that ends in a receipt, it must be built and saved again.
 func (n *Node) resolveClaims(ctx context.Context, b *batch) (Receipt, error) {
 	first, known, err := n.datasets.Receipt(ctx, b.dataset, b.Key)
 	if err != nil {
@@ -126,17 +80,41 @@ func (n *Node) resolveClaims(ctx context.Context, b *batch) (Receipt, error) {
 	if known {
 		return b.answerBy(first, first.Content == b.Content && first.Tail == b.Tail)
 	}
-	if err := n.datasets.ResolveClaims(ctx, b.dataset, b.Date, &b.claims); err != nil {
+	if err := n.findSavedEvents(ctx, b); err != nil {
 		return Receipt{}, err
 	}
 	if b.isAllRepeats() {
-		return n.saveReceiptOnly(ctx, b)
+		// Without a time or a mark, an event's window may end before that of this batch.
+		return n.answerAllRepeats(ctx, b, b.claims.HasTimeless() || !n.datasets.WritesMarks())
 	}
 	if len(b.claims.Saved) > 0 {
 		err = n.datasets.NoteLeftOut(ctx, b.dataset, b.Key)
 	}
 	b.dropBlock()
 	return Receipt{}, err
+}
+
+// findSavedEvents adds to b.claims.Saved.
+func (n *Node) findSavedEvents(ctx context.Context, b *batch) error {
+	repeat, release, err := n.buildRepeat(ctx, b)
+	if err != nil {
+		return err
+	}
+	defer release()
+	return n.datasets.ResolveClaims(ctx, b.dataset, b.Date, repeat, &b.claims)
+}
+
+// buildRepeat parses all of a batch's events into a block that is only looked at. It charges no rate, and no quota refuses it.
+func (n *Node) buildRepeat(ctx context.Context, b *batch) (_ writer.Repeat, release func(), err error) {
+	whole := &batch{
+		tenant: b.tenant, dataset: b.dataset, format: b.format, encoding: b.encoding, sent: b.sent, text: b.text, identity: b.identity,
+		arrival: b.arrival, held: b.held, queueTimeout: b.queueTimeout, charged: true, isRepeat: true, rowIDs: []shard.EventID{},
+	}
+	events, err := n.build(ctx, []*batch{whole})
+	return writer.Repeat{Block: events, Events: whole.rowIDs}, func() {
+		whole.dropBlock()
+		b.held.Adjust(-len(whole.rowIDs) * len(shard.EventID{}))
+	}, err
 }
 
 // expectRetry keeps the ids of a batch that the cluster could not take from ageing, since other batches may have saved some.
@@ -161,25 +139,24 @@ func (n *Node) answerIfAllRepeats(ctx context.Context, b *batch, refusal error) 
 	if !b.allHaveIDs() || !apierr.Is(refusal, apierr.QuotaExceeded) {
 		return Receipt{}, refusal
 	}
-	if err := n.datasets.ResolveClaims(ctx, b.dataset, b.Date, &b.claims); err != nil || !b.isAllRepeats() {
+	if err := n.findSavedEvents(ctx, b); err != nil || !b.isAllRepeats() {
 		return Receipt{}, cmp.Or(err, refusal)
 	}
-	if cmp.Or(b.selection, wholeSelection) == wholeSelection { // There is no choice to remember, and the quota may be that of keys.
-		return b.answerBy(b.claims.Receipt, true)
-	}
-	return n.saveReceiptOnly(ctx, b)
+	return n.answerAllRepeats(ctx, b, false) // The quota may be that of keys.
 }
 
-// saveReceiptOnly is for a batch with nothing left to save. Its receipt tells later tries what this one was told.
-func (n *Node) saveReceiptOnly(ctx context.Context, b *batch) (Receipt, error) {
-	if err := n.datasets.ClaimNothing(ctx, b.dataset, &b.Batch); err != nil {
-		return Receipt{}, err
+// answerAllRepeats is for a batch with nothing left to save. Its key gets a receipt if it needs one, or
+// if the batch is a selection of its request's events. That tells later tries what this one was told.
+func (n *Node) answerAllRepeats(ctx context.Context, b *batch, needsReceipt bool) (Receipt, error) {
+	selection := cmp.Or(b.selection, wholeSelection)
+	if selection == wholeSelection && !needsReceipt {
+		n.metrics.repeatedEvents.Add(float64(b.rows))
+		return b.answerBy(b.claims.Receipt, true)
 	}
 	if err := n.datasets.NoteLeftOut(ctx, b.dataset, b.Key); err != nil {
 		return Receipt{}, err
 	}
 	b.claims.Saved = nil
-	selection := cmp.Or(b.selection, wholeSelection)
 	isFirst, err := n.datasets.AbortKey(ctx, b.dataset, b.Key, selection)
 	if err != nil {
 		return Receipt{}, err

@@ -82,10 +82,11 @@ type batch struct {
 	isRepeat bool
 	// own is a block of this batch alone. It replaces sent.
 	own *writer.Block
-	// identity is as in Request. leftOut counts the rows that its latest block does without, as repeats.
-	identity EventIdentity
-	claims   writer.Claims
-	leftOut  int
+	// keyIsHash and identity are as in Request. leftOut counts the rows that its latest block does without, as repeats.
+	keyIsHash bool
+	identity  EventIdentity
+	claims    writer.Claims
+	leftOut   int
 	// leftOutRows is as in Receipt.
 	leftOutRows []byte
 	// rowIDs, unless it is nil, gets each row's id or zero. No row is then left out, since the block is only looked at.
@@ -175,7 +176,7 @@ func (n *Node) ingest(ctx context.Context, t Tenant, r Request) (Receipt, error)
 		}
 	case r.Key != "":
 		b.Keyed, b.Key, b.KeyTime = true, shard.KeyOf(r.Key), clock.KeyTime(r.Key)
-		b.identity = r.Identity
+		b.keyIsHash, b.identity = r.KeyIsHash, r.Identity
 	default:
 		rand.Read(b.Key[:])
 	}

@@ -11,7 +11,6 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/quota"
-	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // inShortDebt returns a node that has saved the key "k", and whose tenant's other senders have just taken the refill.
@@ -90,14 +89,19 @@ func TestAFloodThatARateRefusesAsksTheLogSparingly(t *testing.T) {
 	})
 }
 
-func TestARepeatIsNotStarvedByAFloodOfKeys(t *testing.T) {
-	isolate.ExpectFailure(t, "SND1", isolate.Limits{}, func(t *testing.T) {
-		simtime.Test(t, func(t *testing.T) {
-			_, n := inShortDebt(t)
-			flood(t, n, 0, lookupsPerPeriod)
-			if got, err := n.Ingest(t.Context(), acme, one("k")); !got.Duplicate {
-				t.Errorf("the repeat got %+v, %v", got, err)
-			}
-		})
+// SND1.
+func TestARepeatThatAFloodStarvesForAKeyWindowCountsOnce(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		l, n := inShortDebt(t)
+		time.Sleep(time.Hour)
+		l.cluster.send(n, timed("starved", "starved"))
+		l.must(n.Prepay(acme, 1, 250))
+		flood(t, n, 0, lookupsPerPeriod)
+		wantCode(t, n, acme, timed("starved", "starved"), apierr.OverLimit)
+		time.Sleep(3 * time.Hour)
+		if got := l.cluster.send(n, timed("starved", "starved")); !got.Duplicate {
+			t.Errorf("the repeat got %+v", got)
+		}
+		l.wantOnce("starved")
 	})
 }

@@ -146,8 +146,9 @@ type Request struct {
 	// Selection, unless it is zero, is what the key's receipt keeps in place of a hash of Body.
 	// It is for a key that is itself a hash of what Body was selected from.
 	Selection uint64
-	// Identity needs a Key that is a hash of the request.
-	Identity EventIdentity
+	// KeyIsHash says that Key is a hash of the request that Body came from. Identity needs that.
+	KeyIsHash bool
+	Identity  EventIdentity
 	// lost is as in batch.
 	lost map[shard.EventID]bool
 	// HasRoom is set while this node's ReserveRoom holds room for the batch.
@@ -210,6 +211,9 @@ const maxShardFieldBytes = 128 << 20
 // field names, it leaves a checkpoint over 60 MiB for blocks. A budget under 768 MiB lowers it.
 const maxShardDeleteBytes = 48 << 20
 
+// filterShare is the part of its memory in which a node keeps filters of blocks' marks.
+const filterShare = 8
+
 // New returns a node that serves at once. A nil Registerer is allowed.
 func New(cfg Config, logger *slog.Logger, reg prometheus.Registerer) *Node {
 	cfg.KeyWindow = cmp.Or(cfg.KeyWindow, time.Hour)
@@ -229,12 +233,14 @@ func New(cfg Config, logger *slog.Logger, reg prometheus.Registerer) *Node {
 	}
 	rates := quota.NewRates(func(t quota.Tenant) quota.Limits { return cfg.Limits(shard.TenantID(t)) })
 	planners := NewProcessors(min(max(cfg.Processors/4, 1), maxPlanners))
-	n := &Node{
+	var n *Node
+	n = &Node{
 		cfg: cfg, logger: logger,
 		rates: rates, slowGatherers: outlier.New(slowForwardsToEject),
 		datasets: dataset.New(writer.New(writer.Config{
 			Log: cfg.Log, Blobs: cfg.Blobs, Layout: shard.Layout{Shards: uint32(cfg.Shards)}, ClusterVersion: cfg.ClusterVersion,
 			KeyWindow: cfg.KeyWindow, Now: cfg.Now, Clock: cfg.Clock, Limits: cfg.Limits, Rates: rates,
+			FilterBytes: cfg.MemoryBytes / filterShare, OnLookup: func() { n.metrics.lookups.Inc() },
 			ShardFieldBytes: min(cfg.MemoryBytes/8, maxShardFieldBytes),
 			AcquirePlanner: func(ctx context.Context, t shard.TenantID) (func(), error) {
 				done, err := planners.Acquire(ctx, t, maxWait)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -13,12 +14,12 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
+	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/clock/clocktest"
 	"github.com/lanternwatch/shardlog/internal/dataset"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/shard"
-	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // longOutage is past the window of every kind of key.
@@ -215,15 +216,44 @@ func TestATryHeldUpOutsideTheClusterCountsOnceForTheWindow(t *testing.T) {
 	})
 }
 
+func timed(key, id string) Request {
+	return request(key, fmt.Sprintf(`{"id":%q,"time":"1999-12-31T00:00:00Z"}`, id))
+}
+
+// NT1.
 func TestARetryAfterTheKeyWindowCountsOnce(t *testing.T) {
-	isolate.ExpectFailure(t, "NT1", isolate.Limits{}, func(t *testing.T) {
-		simtime.Test(t, func(t *testing.T) {
-			c := newCluster(t)
-			n, _ := c.servingNode()
-			c.send(n, one("k"))
-			time.Sleep(2 * time.Hour)
-			c.send(n, one("k"))
-			c.wantOnce("k")
-		})
+	simtime.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		n, _ := c.servingNode()
+		first := c.send(n, timed("k", "first"))
+		time.Sleep(2 * time.Hour)
+		if again := c.send(n, timed("k", "first")); !again.Duplicate || again.Events != 1 || again.Shard != first.Shard || again.Position < first.Position {
+			t.Errorf("the retry got %+v, after %+v", again, first)
+		}
+		// The key is free for other content, and within its window that has one answer.
+		second := c.send(n, timed("k", "second"))
+		second.Duplicate = true
+		if again := c.send(n, timed("k", "second")); again != second {
+			t.Errorf("its retry got %+v, want %+v", again, second)
+		}
+		c.wantOnce("first")
+		c.wantOnce("second")
+	})
+}
+
+func TestOnlyKeysThatAreForgottenCostAMark(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		n, _ := c.servingNode()
+		for key, want := range map[string]int{"": 0, uuid7At(time.Now()): 0, "k": 1} {
+			before := c.blobs.Names()
+			c.send(n, timed(key, key))
+			name := slices.DeleteFunc(c.blobs.Names(), func(name string) bool { return slices.Contains(before, name) })[0]
+			data, err := c.blobs.Get(t.Context(), name, 0, blob.ToEnd)
+			c.must(err)
+			if header, err := block.ReadHeader(data); err != nil || header.MarkedRows() != want {
+				t.Errorf("under the key %q, %d rows are marked: %v", key, header.MarkedRows(), err)
+			}
+		}
 	})
 }

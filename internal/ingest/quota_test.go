@@ -235,8 +235,8 @@ func TestStoredBytesAreLimitedUntilDataIsDropped(t *testing.T) {
 			return usage.Bytes
 		}
 		l.limits[quota.StoredBytes] = 5*stored() + stored()/2
-		for range 4 {
-			l.wantSaved("b", "", `{"n":1}`)
+		for i := range 4 {
+			l.wantSaved("b", fmt.Sprint("like the first ", i), `{"n":1}`)
 		}
 		for _, name := range []string{"a", "b"} {
 			l.wantRefused(quota.StoredBytes, name, "new", `{"n":1}`)

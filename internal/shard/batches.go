@@ -12,6 +12,9 @@ func (m *Machine) data(r *Data) Verdict {
 	if v := m.judgeKeys(d, r); v.Outcome != Applied {
 		return v
 	}
+	if v := m.judgeMarks(d, r); v.Outcome != Applied {
+		return v
+	}
 	if conflicts := m.sourceConflicts(r.Dataset, r.Batches); conflicts != nil {
 		return clash(conflicts...)
 	}
@@ -57,7 +60,7 @@ func (m *Machine) keyConflicts(mem *memory, r *Data) (out []Conflict) {
 			conflict.Clash = Outlived
 		case b.Keyed && outOfWindow(b.KeyTime, max(mem.horizon, now.Add(-r.KeyWindow)), now, b.Date):
 			conflict.Clash = Expired
-		case b.Keyed && m.mayLackReceipt(mem, b.KeyTime, r.KeyWindow):
+		case b.Keyed && !b.Mark.Conclusive && m.mayLackReceipt(mem, b.KeyTime, r.KeyWindow):
 			conflict.Clash = Keyless
 		default:
 			continue
@@ -77,6 +80,9 @@ func (m *Machine) addReceipts(record Record) {
 	for _, b := range r.Batches {
 		if b.Keyed {
 			mem.batches.Add(Receipt{Key: b.Key, Content: b.Content, Tail: b.Tail, Shard: c.shard, Position: c.Position, Kept: b.windowStart(c.Time)})
+		}
+		if b.Mark.Timed {
+			mem.forgotten.remember(TimeRange{b.Mark.Time, b.Mark.Time}, b.windowStart(c.Time), r.KeyWindow)
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/codec"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/idempotency"
 )
 
@@ -13,10 +14,11 @@ import (
 // are claimed in the dataset's home before its Data record is sent, and an event passes to another claim only once
 // the earlier block can never be added. While its claim is remembered, at most one block with the event is.
 //
-// A claim never shows that an event is saved. Only its batch's receipt does, so no lost or forgotten claim loses one.
+// A claim is a lock, and never shows that an event is saved. The event's mark in a block does: see forgotten.go.
+// Blocks from before cluster version 4 have no marks, and for their events the receipt of the claim's batch stands in.
 
-// EventID is a hash of an event's id and all of its contents.
-type EventID [16]byte
+// EventID is a hash of an event's id and all of its contents. It is also the mark of the event's row.
+type EventID = block.Mark
 
 // MaxClaimed bounds the events of one Claim or AskClaims, and so the time that a log replica spends on it.
 const MaxClaimed = 32768
@@ -32,8 +34,7 @@ type Claimant struct {
 	// Shard is where its Data record goes, and Blob is the block that it names.
 	Shard logtypes.Shard
 	Blob  BlobID
-	// KeyWasNew is set if its try had looked for a receipt, and found none. Any other try may be the
-	// repeat of one that left some of these events out, so the key's receipt may not stand for them. Nor may it if this try was stopped.
+	// KeyWasNew is set if its try had looked for a receipt, and found none. Only the writers of cluster version 3 read it.
 	KeyWasNew bool
 	// Thinned is set once only some of its events are remembered: see heldClaims.
 	Thinned bool
@@ -41,13 +42,15 @@ type Claimant struct {
 	Arrival int64
 	// At is the position of its Claim, or zero. The record itself has ThisPosition.
 	At logtypes.Position
+	// Marked is set if the block has the events' marks. It needs cluster version 4.
+	Marked bool
 }
 
 func (h *Claimant) code(c *codec.Codec) {
 	c.Raw(h.Key[:])
 	codec.Number(c, &h.Content)
 	hasArrival, hasPosition := h.Arrival != 0, h.At != 0
-	shard, flags := uint64(h.Shard), [...]*bool{&h.KeyWasNew, &h.Thinned, &hasArrival, &hasPosition} // which are the bits above it
+	shard, flags := uint64(h.Shard), [...]*bool{&h.KeyWasNew, &h.Thinned, &hasArrival, &hasPosition, &h.Marked} // which are the bits above it
 	for i, flag := range flags {
 		if *flag {
 			shard |= 1 << (32 + i)
@@ -75,25 +78,34 @@ type BatchClaim struct {
 	Claimant
 	Date   idempotency.Date
 	Events []EventID
-	// Abandoned are blocks that the sender knows can never be added, or have been dropped.
+	// Abandoned are blocks that the sender has made sure are not on their way, before it found that the events are not saved.
 	Abandoned []BlobID
+	// Times has the events' own times, if the claim is Marked.
+	Times TimeRanges
 }
 
 // Claim gives events to batches, in the home shard. It counts for all of them or for none. It is of cluster version 3.
 //
-// Outcomes: Applied, KeyConflict.
+// A marked one that counts has the conflict Forgotten for each batch that needs a lookup before its block may be added.
+// It is Stale unless the home is in its Epoch, and knows that epoch's survivors.
+//
+// Outcomes: Applied, KeyConflict, Stale, Suspended.
 type Claim struct {
 	Dataset   DatasetID
 	Batches   []BatchClaim
 	KeyWindow time.Duration
-	// Room is how many of the dataset's earlier events stay claimed: see AskClaimRoom. With none, nor do its own.
+	// Room is how many of the dataset's earlier events stay claimed: see AskClaimRoom. With none, nor do its own, unless they are Marked.
 	Room uint64
+	// Epoch is only for marked claims.
+	Epoch Epoch
 }
 
 func (r *Claim) apply(c *Catalog) Verdict {
 	c.reportDependencies(r.Dataset, Dependencies{Makes: r.names()})
 	return Verdict{}
 }
+
+func (r *Claim) isMarked() bool { return len(r.Batches) > 0 && r.Batches[0].Marked }
 
 func (r *Claim) code(c *codec.Codec) {
 	r.Dataset.code(c)
@@ -102,10 +114,16 @@ func (r *Claim) code(c *codec.Codec) {
 		b.Date.Code(c)
 		codeEvents(c, &b.Events)
 		codec.List(c, &b.Abandoned, codeBlob)
+		if b.Marked {
+			b.Times.code(c)
+		}
 	})
 	codec.Signed(c, &r.KeyWindow)
 	codec.Number(c, &r.Room)
 	c.Require(r.KeyWindow > 0)
+	if r.isMarked() {
+		codec.Number(c, &r.Epoch)
+	}
 }
 
 func codeEvents(c *codec.Codec, events *[]EventID) {
@@ -113,37 +131,59 @@ func codeEvents(c *codec.Codec, events *[]EventID) {
 }
 
 func (m *Machine) claim(r *Claim) Verdict {
-	table := &m.memory(r.Dataset).claims
-	var conflicts []Conflict
+	mem := m.memory(r.Dataset)
+	if r.isMarked() && m.AwaitsReconciliation() {
+		return void(Suspended)
+	}
+	if r.isMarked() && (r.Epoch != m.guard.Epoch || mem.forgotten.epoch != m.guard.Epoch) {
+		return void(Stale)
+	}
+	horizon := m.horizon(mem, r.KeyWindow)
+	var rivals, lookups []Conflict
 	for i, b := range r.Batches {
-		yields := map[BlobID]bool{b.Blob: true} // this may be a second copy of the record
-		for _, blob := range b.Abandoned {
-			yields[blob] = true
-		}
-		if slices.ContainsFunc(b.Events, func(e EventID) bool { held := table.find(e); return held != nil && !yields[held.Blob] }) {
-			conflicts = append(conflicts, Conflict{Batch: uint32(i), Clash: Claimed})
+		if mem.claims.hasRival(&b) {
+			rivals = append(rivals, Conflict{Batch: uint32(i), Clash: Claimed})
+		} else if b.Marked && mem.forgotten.mayHaveHadClaim(&b, horizon) {
+			lookups = append(lookups, Conflict{Batch: uint32(i), Clash: Forgotten})
 		}
 	}
-	if conflicts != nil {
-		return clash(conflicts...)
+	if rivals != nil {
+		return clash(rivals...)
 	}
 	m.addClaims(r)
-	return Verdict{}
+	return Verdict{Conflicts: lookups}
+}
+
+func (h *heldClaims) hasRival(b *BatchClaim) bool {
+	yields := map[BlobID]bool{b.Blob: true} // this may be a second copy of the record
+	for _, blob := range b.Abandoned {
+		yields[blob] = true
+	}
+	return slices.ContainsFunc(b.Events, func(e EventID) bool {
+		held := h.find(e)
+		return held != nil && !yields[held.Blob]
+	})
 }
 
 func (m *Machine) addClaims(r *Claim) {
-	table := &m.memory(r.Dataset).claims
-	table.forget(m.horizon(m.memory(r.Dataset), r.KeyWindow), r.Room)
-	if r.Room == 0 {
-		return
+	mem, now := m.memory(r.Dataset), m.catalog.Time
+	if r.isMarked() {
+		m.makeRoom(mem, m.horizon(mem, r.KeyWindow), r.Room, r.Batches[0].Blob)
+	} else {
+		mem.claims.forget(m.horizon(mem, r.KeyWindow), r.Room, &mem.forgotten)
 	}
 	for _, b := range r.Batches {
-		if len(b.Events) > 0 {
-			if b.At == ThisPosition {
-				b.At = m.catalog.Position
-			}
-			table.whole.add(claim{b.Claimant, b.Date.WindowStart(m.catalog.Time), b.Events})
+		if len(b.Events) == 0 || r.Room == 0 && !b.Marked {
+			continue
 		}
+		if b.At == ThisPosition {
+			b.At = m.catalog.Position
+		}
+		held := claim{Claimant: b.Claimant, kept: b.Date.WindowStart(now), events: b.Events}
+		if b.Marked {
+			held.made, held.times = now, b.Times
+		}
+		mem.claims.whole.add(held)
 	}
 }
 

@@ -3,7 +3,7 @@ package shard
 import "github.com/lanternwatch/shardlog/internal/base/codec"
 
 // Claims have an eighth of a log node's memory to themselves, so they take no room from keys. Nothing
-// is refused when that is full: a dataset thins its oldest claims, as far as its records say.
+// is refused when that is full: a dataset forgets its oldest claims, as far as its records say.
 
 const (
 	// claimedBytes is about what a claimed event takes on each replica.

@@ -10,12 +10,15 @@ import (
 // claimWeight is what a claim takes besides its events, counted in events.
 const claimWeight = 4
 
-// claim never changes.
+// A claim is one batch's hold on some events. It never changes.
 type claim struct {
 	Claimant
 	// kept is as in a Receipt.
 	kept   logtypes.Time
 	events []EventID
+	// These are zero unless it is Marked. made is its record's stamp, and times is as in BatchClaim.
+	made  logtypes.Time
+	times TimeRanges
 }
 
 // claimTable has a dataset's latest claims, oldest first. The zero table is empty.
@@ -52,9 +55,10 @@ func (t *claimTable) add(c claim) {
 }
 
 // forget drops the first claims while they are kept from before horizon, or the table weighs more than room.
-func (t *claimTable) forget(horizon logtypes.Time, room uint64) {
+func (t *claimTable) forget(horizon logtypes.Time, room uint64, into *forgotten) {
 	n := 0
 	for ; n < len(t.claims) && (t.claims[n].kept < horizon || t.weight > room); n++ {
+		into.addClaim(&t.claims[n])
 		t.weight, t.dropped = t.weight-t.claims[n].weight(), t.dropped+t.claims[n].weight()
 	}
 	if t.weight < t.peak/2 { // a map never gives memory back
@@ -94,6 +98,10 @@ func (t *claimTable) section(tag codec.Tag) codec.Section {
 			held.Claimant.code(c)
 			codec.Signed(c, &held.kept)
 			codeEvents(c, &held.events)
+			if held.Marked {
+				codec.Signed(c, &held.made)
+				held.times.code(c)
+			}
 		})
 		if c.Decoding() {
 			*t = claimTableOf(t.claims)

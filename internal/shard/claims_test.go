@@ -47,7 +47,7 @@ func TestAClaimTableKeepsItsIndexAndItsBound(t *testing.T) {
 	table := claimTable{first: 1<<32 - 5}
 	for n := range uint64(2000) {
 		room := 100 + rng.Uint64N(2)*rng.Uint64N(2000)
-		table.forget(0, room)
+		table.forget(0, room, new(forgotten))
 		if table.weight > room {
 			t.Fatalf("it weighs %d, with room for %d", table.weight, room)
 		}
@@ -108,11 +108,11 @@ func TestClaimsFromBeforeARewindEndAWindowLater(t *testing.T) {
 	}
 	m.Rewind(now, 0, []*Machine{m})
 	held := &m.memory(id).claims
-	held.forget(now, math.MaxUint64)
+	held.forget(now, math.MaxUint64, new(forgotten))
 	if held.whole.weight == 0 || held.thinned.weight == 0 || !held.isIndexed() {
 		t.Errorf("at the window's end there is only %+v", held)
 	}
-	held.forget(now+1, math.MaxUint64)
+	held.forget(now+1, math.MaxUint64, new(forgotten))
 	if held.weight() != 0 {
 		t.Errorf("after the window there is still %+v", held)
 	}

@@ -81,6 +81,7 @@ func (r *Data) code(c *codec.Codec) {
 		codec.Optional(tagReplacement, r.Replaces != nil, func(c *codec.Codec) { codec.Pointee(c, &r.Replaces).code(c) }),
 		triesSection(r.Batches),
 		codec.Optional(tagVintage, r.Vintage != nil, func(c *codec.Codec) { codec.Pointee(c, &r.Vintage).code(c) }),
+		r.marksSection(),
 	)
 	c.Require(distinctKeys(r.Batches))
 }
@@ -176,7 +177,7 @@ func (r *Open) code(c *codec.Codec) {
 	c.Flag(&r.Last)
 	c.Require(r.Route.Changing())
 	cursor := codec.Optional(tagCursor, r.Cursor != 0, func(c *codec.Codec) { codec.Number(c, &r.Cursor) })
-	c.Sections(codec.ByTag(append(r.Settings.sections(), cursor, reachedSection(&r.Reached), keylessSection(&r.Keyless)))...)
+	c.Sections(codec.ByTag(append(r.Settings.sections(), cursor, reachedSection(&r.Reached), keylessSection(&r.Keyless), r.Forgotten.section()))...)
 }
 
 func (r *Converge) code(c *codec.Codec) {

@@ -204,7 +204,8 @@ func (m *memory) sections() []codec.Section {
 			meaning.code(c)
 		})
 	}),
-		reachedSection(&m.reached), keylessSection(&m.keyless), timeSection(tagV1Rollbacks, &m.resumed), extentSection(&m.extent), m.plainSection(), m.stalled.section(), m.claims.whole.section(tagClaims), m.claims.thinned.section(tagThinnedClaims)}
+		reachedSection(&m.reached), keylessSection(&m.keyless), timeSection(tagV1Rollbacks, &m.resumed), extentSection(&m.extent), m.plainSection(), m.stalled.section(), m.claims.whole.section(tagClaims), m.claims.thinned.section(tagThinnedClaims),
+		m.forgotten.section(), m.forgotten.claimsSection(), m.claims.roomSection()}
 }
 
 func compareBlobs(a, b BlobID) int {

@@ -16,8 +16,8 @@ const perDatasetState, perMemory, perAuditEntry, perCall, perSlice, perSliceItem
 // A log node keeps room on its disk by it, so it must count whatever tenants can pile up.
 func (m *Machine) SnapshotBytes() int {
 	bytes := m.listBytes() + perCall*m.calls.Len()
-	for id := range m.memories {
-		bytes += perMemory + len(id.Name)
+	for id, mem := range m.memories {
+		bytes += perMemory + len(id.Name) + mem.forgotten.snapshotBytes()
 	}
 	for id, trail := range m.audits {
 		bytes += len(id.Name) + trail.bytes

@@ -171,6 +171,7 @@ func (l lives) heldRecords(adopt Adopt) map[string][]any {
 // These are sent to a shard or to a tenant's id, and neither begins again. A rollback's are judged by its round or its epoch.
 var sentToNoIncarnation = []any{
 	&Mark{}, &Checkpoint{}, &Pin{}, &Evict{}, &Release{}, &Collected{}, &Postpone{}, &RequireList{}, &Heartbeat{}, &Stall{},
+	&FenceClaims{}, &NoteSurvivors{},
 	&Purge{}, &rules.PurgeTenant{},
 	&Suspend{}, &Reconcile{}, &ReconcileSources{}, &Resume{}, &Salvage{}, &Spare{}, &Cleared{},
 	&BeginEpoch{}, &EndReplays{}, &HoldOrphans{}, &DiscardGivenUp{}, &NoteRemoval{},

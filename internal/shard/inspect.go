@@ -57,6 +57,8 @@ type AskHandover struct {
 	Horizon  logtypes.Time
 	// Reached and Keyless are as in Open.
 	Reached, Keyless logtypes.Time
+	// Forgotten is as in Open, and comes with the last page.
+	Forgotten ForgottenKeys
 	// Next is the Cursor of the following page, or zero after the last.
 	Next uint64
 	// ServingSince is as in AskLacking.
@@ -208,6 +210,9 @@ func (q *AskHandover) answer(m *Machine) {
 	q.Receipts, q.Next = mem.batches.Page(q.Cursor, handoverPage, func(r Receipt) bool {
 		return c.layout.Owner(q.Dataset, r.Key, route.From) == c.shard && c.layout.Owner(q.Dataset, r.Key, route.To) != c.shard
 	})
+	if q.Next == 0 {
+		q.Forgotten = mem.forgotten.ForgottenKeys
+	}
 }
 
 func (q *AskHandover) reply(c *codec.Codec) {
@@ -216,7 +221,7 @@ func (q *AskHandover) reply(c *codec.Codec) {
 	codec.Signed(c, &q.Horizon)
 	codec.Number(c, &q.Next)
 	codec.Signed(c, &q.ServingSince)
-	c.Sections(reachedSection(&q.Reached), keylessSection(&q.Keyless))
+	c.Sections(reachedSection(&q.Reached), keylessSection(&q.Keyless), q.Forgotten.section())
 }
 
 func (q *AskListed) ask(c *codec.Codec) { codec.Number(c, &q.Tenant) }

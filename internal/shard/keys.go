@@ -2,7 +2,6 @@ package shard
 
 import (
 	"encoding/binary"
-	"math"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/codec"
@@ -50,6 +49,8 @@ type memory struct {
 
 	// claims are in the home alone: see claims.go.
 	claims heldClaims
+	// forgotten stands in for the receipts and claims that are gone.
+	forgotten forgotten
 
 	// extent, in the home, is the most shards that a rollback found the dataset on. Those past the read set may have deletes that the rest lost.
 	extent uint32
@@ -107,8 +108,9 @@ func (m *Machine) forgetKeys(id DatasetID, mem *memory, window time.Duration) {
 	// A shard that has only been handed keys does not know the window yet.
 	if window > 0 {
 		mem.horizon = max(mem.horizon, m.horizon(mem, window))
+		mem.forgotten.forget(mem.horizon)
 		mem.batches.Forget(m.aged(mem, window))
-		mem.claims.forget(m.horizon(mem, window), math.MaxUint64)
+		m.sweepClaims(mem, m.horizon(mem, window))
 	}
 	if mem.deleteWindow == 0 {
 		return
@@ -130,6 +132,7 @@ func outOfWindow(keyTime, horizon, now logtypes.Time, date idempotency.Date) boo
 func (m *memory) takeOver(r *Open, now logtypes.Time) {
 	m.horizon, m.reached = max(m.horizon, r.Horizon), max(m.reached, r.Reached)
 	m.keyless = max(m.keyless, r.Keyless)
+	m.forgotten.takeOver(r.Forgotten, now)
 	for _, receipt := range r.Receipts {
 		// The window restarts, since this shard's clock may be ahead of the giver's.
 		receipt.Kept = max(receipt.Kept, now)

@@ -66,6 +66,8 @@ var kinds = [256]kindInfo{
 	62: record[ReconcileSources](logtypes.Reclaims),
 	87: record[Claim](logtypes.Adds),
 	88: record[Abandon](logtypes.Adds),
+	89: record[FenceClaims](logtypes.Adds),
+	90: record[NoteSurvivors](logtypes.Adds),
 	95: record[Stall](logtypes.Adds),
 
 	52: record[rules.ForgetEnds](logtypes.Removes),
@@ -104,6 +106,7 @@ var kinds = [256]kindInfo{
 	175: question[AskService](),
 	182: question[AskSource](),
 	183: question[AskSources](),
+	220: question[AskForgotten](),
 	227: question[AskClaims](),
 	228: question[AskClaimRoom](),
 	229: question[AskRemovals](),

@@ -137,6 +137,10 @@ func (m *Machine) judge(record Record) Verdict {
 		return m.abortKey(r)
 	case *Claim:
 		return m.claim(r)
+	case *FenceClaims:
+		m.fenceClaims(r)
+	case *NoteSurvivors:
+		return m.noteSurvivors(r)
 	case *Advance:
 		return m.advance(r)
 	case *ForgetSource:

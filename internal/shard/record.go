@@ -30,12 +30,14 @@ type Batch struct {
 	Date    idempotency.Date
 	// Source is set if the batch is one of a source: see sources.go.
 	Source *Offsets
+	// Mark is zero unless the record has Marks.
+	Mark BatchMark
 }
 
 // Data adds one fresh block, which holds all the events of its batches. No two
 // of them may share a key, but for a source's, in order. It counts for all of them or for none.
 //
-// Outcomes: Applied, WrongShard, StaleFields, KeyConflict, EraClosed, OldList, EpochRequired.
+// Outcomes: Applied, Stale, WrongShard, StaleFields, KeyConflict, EraClosed, OldList, EpochRequired.
 type Data struct {
 	Dataset   DatasetID
 	Batches   []Batch
@@ -55,6 +57,8 @@ type Data struct {
 	Replaces *Replacement
 	// Vintage is the block's. Only cluster version 3 sets it.
 	Vintage *Vintage
+	// Marks is set if the block has any: see forgotten.go. It needs cluster version 4.
+	Marks *MarkCheck
 }
 
 // Compaction swaps blocks for others that hold the same visible rows.
@@ -208,6 +212,8 @@ type Open struct {
 	Reached logtypes.Time
 	// Keyless is zero unless the giver lacks some receipts: see memory.keyless.
 	Keyless logtypes.Time
+	// Forgotten is the giver's. It is zero before cluster version 4.
+	Forgotten ForgottenKeys
 }
 
 // Converge tells the home shard that the whole read set holds a version of the

@@ -154,7 +154,7 @@ func (m *Machine) Rewind(now, witnessed logtypes.Time, all []*Machine) {
 	}
 	for _, mem := range m.memories {
 		// Keys from before now may have been forgotten, so those that tell their age stay refused.
-		back(&mem.horizon, &mem.deleteHorizon, &mem.reached, &mem.keyless, &mem.lastPlain, &mem.filledAt)
+		back(&mem.horizon, &mem.deleteHorizon, &mem.reached, &mem.keyless, &mem.lastPlain, &mem.filledAt, &mem.forgotten.timelessKept)
 		mem.stalled.rewind(now)
 		mem.claims.rewind(now)
 	}

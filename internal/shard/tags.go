@@ -97,4 +97,9 @@ const (
 
 	tagClaims        codec.Tag = 237
 	tagThinnedClaims codec.Tag = 238
+
+	tagMarks           codec.Tag = 240
+	tagForgottenKeys   codec.Tag = 241
+	tagForgottenClaims codec.Tag = 242
+	tagClaimRoom       codec.Tag = 243
 )

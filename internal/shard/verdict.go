@@ -79,6 +79,8 @@ const (
 	Misplaced
 	// Claimed: another block has claimed one of the batch's events.
 	Claimed
+	// Forgotten: the batch or its events may be saved, and only a lookup in the blocks can tell.
+	Forgotten
 )
 
 // Conflict is the verdict on one batch's key.
@@ -96,7 +98,7 @@ type Verdict struct {
 	// position. The repeat changed nothing, and the rest is the first verdict.
 	First logtypes.Position
 
-	Conflicts   []Conflict        // with KeyConflict
+	Conflicts   []Conflict        // with KeyConflict, and of a Claim that counts
 	FieldsSince logtypes.Position // of Data
 	Span        uint32            // of a Delete in the home shard
 	Meaning     Meaning           // of a repeated Delete in the home shard: the first one's

@@ -17,8 +17,8 @@ import (
 )
 
 // Whatever adds to the shards' catalogs is checked against its tenant's quotas before
-// its record is sent. The check adds this node's own claims to a survey of the shards.
-// Other nodes' claims can't be seen, which is how racing requests overshoot a limit.
+// its record is sent. The check adds this node's own additions to a survey of the shards.
+// Other nodes' additions can't be seen, which is how racing requests overshoot a limit.
 // A block that brings no new field to its shard is checked only as in volume.go.
 
 const (
@@ -27,8 +27,8 @@ const (
 	// unseenNodes is how many nodes may each be claiming as much as this one. If
 	// that would pass a limit, the check waits for a new survey.
 	unseenNodes = 8
-	// maxClaims bounds the claims that one check adds up, by asking for a new survey.
-	maxClaims = 2048
+	// maxAdditions bounds the additions that one check adds up, by asking for a new survey.
+	maxAdditions = 2048
 	// restAfterRefusal keeps a tenant at its limit from having the shards surveyed without pause.
 	restAfterRefusal = 200 * time.Millisecond
 	// unsureFor is how long a check waits for silent shards that may put its tenant over a limit.
@@ -43,8 +43,8 @@ const (
 
 var errUnsure = apierr.New(apierr.Unavailable, "a shard is silent, and what it holds may put the tenant over its limit on datasets or partitions: try again")
 
-// claim is what one request is about to add to the catalogs.
-type claim struct {
+// addition is what one request is about to add to the catalogs.
+type addition struct {
 	dataset string
 	// creates is set if the dataset did not exist just now. span is the least that it will lie on.
 	creates bool
@@ -67,15 +67,15 @@ type claim struct {
 	ended atomic.Uint64
 }
 
-// end must be called once the claim's record has a verdict, or will not be sent.
-func (cl *claim) end() {
-	if cl != nil {
-		cl.ended.Store(now().order)
+// end must be called once the addition's record has a verdict, or will not be sent.
+func (adding *addition) end() {
+	if adding != nil {
+		adding.ended.Store(now().order)
 	}
 }
 
-func (cl *claim) shownBy(surveyBegan moment) bool {
-	ended := cl.ended.Load()
+func (adding *addition) shownBy(surveyBegan moment) bool {
+	ended := adding.ended.Load()
 	return ended != 0 && ended < surveyBegan.order
 }
 
@@ -96,7 +96,7 @@ type account struct {
 	volume volumeAccount
 	// untold and heard are as in peers_use.go. heard only grows.
 	untold, heard amounts
-	// spreading admits claims without the lock, and spreadBytes adds up those since the survey began.
+	// spreading admits additions without the lock, and spreadBytes adds up those since the survey began.
 	spreading   atomic.Pointer[spreading]
 	spreadBytes atomic.Int64
 	// lookingUp is held by a costly search: see lookup.go.
@@ -104,8 +104,8 @@ type account struct {
 	// lock is a mutex that a caller can give up on. It guards the fields below.
 	lock   chan struct{}
 	survey *survey
-	// claims are those that the survey may not show.
-	claims    []*claim
+	// additions are those that the survey may not show.
+	additions []*addition
 	fields    map[string]*fieldSet // by dataset
 	refusedAt moment
 }
@@ -133,8 +133,8 @@ func (c *Client) account(tenant shard.TenantID) *account {
 	return a
 }
 
-// admitFields checks what a block would add to its shard. The claim is nil if that is nothing.
-func (c *Client) admitFields(ctx context.Context, id shard.DatasetID, to logtypes.Shard, fields []shard.Field) (*claim, error) {
+// admitFields checks what a block would add to its shard. The addition is nil if that is nothing.
+func (c *Client) admitFields(ctx context.Context, id shard.DatasetID, to logtypes.Shard, fields []shard.Field) (*addition, error) {
 	if c.Limits == nil {
 		return nil, nil
 	}
@@ -143,47 +143,47 @@ func (c *Client) admitFields(ctx context.Context, id shard.DatasetID, to logtype
 	if err != nil {
 		return nil, err
 	}
-	cl := &claim{dataset: id.Name, creates: to == c.Layout.Home(id), span: 1, at: to, shardFields: q.Fields, shardAsked: asked}
+	adding := &addition{dataset: id.Name, creates: to == c.Layout.Home(id), span: 1, at: to, shardFields: q.Fields, shardAsked: asked}
 	for _, h := range q.Holdings {
-		cl.shardBytes += h.FieldBytes
-		cl.creates = cl.creates && (h.Name != id.Name || !h.Exists)
+		adding.shardBytes += h.FieldBytes
+		adding.creates = adding.creates && (h.Name != id.Name || !h.Exists)
 	}
 	slices.SortFunc(q.Fields, shard.FieldHash.Compare)
 	for _, f := range withinQuota(fields) {
 		_, listed := slices.BinarySearchFunc(q.Fields, f.Hash(), shard.FieldHash.Compare)
 		if !listed {
-			cl.fields, cl.names = append(cl.fields, f.Hash()), append(cl.names, f.Name)
-			cl.fieldBytes += f.Bytes()
+			adding.fields, adding.names = append(adding.fields, f.Hash()), append(adding.names, f.Name)
+			adding.fieldBytes += f.Bytes()
 		}
 	}
-	if !cl.creates && len(cl.fields) == 0 {
+	if !adding.creates && len(adding.fields) == 0 {
 		return nil, nil
 	}
-	if err := c.admitBesideOthers(ctx, id.Tenant, cl); err != nil {
+	if err := c.admitBesideOthers(ctx, id.Tenant, adding); err != nil {
 		return nil, err
 	}
-	if cl.fieldBytes > 0 {
-		if err := shard.Capacity(ctx, c.Log, to, id.Tenant, shard.StockFields).CheckNode(cl.fieldBytes); err != nil {
+	if adding.fieldBytes > 0 {
+		if err := shard.Capacity(ctx, c.Log, to, id.Tenant, shard.StockFields).CheckNode(adding.fieldBytes); err != nil {
 			return nil, err
 		}
 	}
-	err = cl.naming(c.admit(ctx, id.Tenant, cl), nil)
-	if cl.creates && err != nil && !IsRefusal(err) {
+	err = adding.naming(c.admit(ctx, id.Tenant, adding), nil)
+	if adding.creates && err != nil && !IsRefusal(err) {
 		c.knowledge(id).route.Store(nil) // so that IsDropped reads the home for the next try
 	}
-	cl.names = nil // which may be parts of a block's header
-	return cl, err
+	adding.names = nil // which may be parts of a block's header
+	return adding, err
 }
 
-// naming gives a refusal that has none a sample of the claim's names that are not known.
-func (cl *claim) naming(err error, known map[shard.FieldHash]bool) error {
+// naming gives a refusal that has none a sample of the addition's names that are not known.
+func (adding *addition) naming(err error, known map[shard.FieldHash]bool) error {
 	const sampled = 32
 	if !apierr.Is(err, apierr.QuotaExceeded) || apierr.From(err).NewFields != nil {
 		return err
 	}
 	var names []string
-	for i, name := range cl.names {
-		if !known[cl.fields[i]] {
+	for i, name := range adding.names {
+		if !known[adding.fields[i]] {
 			names = append(names, name)
 		}
 	}
@@ -198,21 +198,21 @@ func (cl *claim) naming(err error, known map[shard.FieldHash]bool) error {
 // too large for a checkpoint, or for the nodes that hold it. None of them could then read the shard.
 // A tenant with few field names there is never refused, so that others can't shut it out. Nor
 // is the bound ever below the tenant's own limit, which the admin may have raised.
-func (c *Client) admitBesideOthers(ctx context.Context, tenant shard.TenantID, cl *claim) error {
-	if c.ShardFieldBytes == 0 || cl.fieldBytes == 0 || cl.shardBytes+cl.fieldBytes <= fewFieldBytes {
+func (c *Client) admitBesideOthers(ctx context.Context, tenant shard.TenantID, adding *addition) error {
+	if c.ShardFieldBytes == 0 || adding.fieldBytes == 0 || adding.shardBytes+adding.fieldBytes <= fewFieldBytes {
 		return nil
 	}
 	own := c.Limits(tenant).Get(quota.FieldBytes)
-	if cl.shardBytes+cl.fieldBytes > own {
+	if adding.shardBytes+adding.fieldBytes > own {
 		return nil // admit refuses it, and names the tenant's limit
 	}
 	var all shard.AskFieldBytes
-	if _, err := shard.Ask(ctx, c.Log, cl.at, &all); err != nil {
+	if _, err := shard.Ask(ctx, c.Log, adding.at, &all); err != nil {
 		return err
 	}
-	if most := max(c.ShardFieldBytes, own); all.Bytes+cl.fieldBytes > most {
+	if most := max(c.ShardFieldBytes, own); all.Bytes+adding.fieldBytes > most {
 		return apierr.New(apierr.QuotaExceeded, "the field names of all tenants would pass the %d KiB that shard %d may keep: "+
-			"this batch has fields that are new there; ask the admin to have datasets with many fields dropped", most>>10, cl.at)
+			"this batch has fields that are new there; ask the admin to have datasets with many fields dropped", most>>10, adding.at)
 	}
 	return nil
 }
@@ -220,37 +220,37 @@ func (c *Client) admitBesideOthers(ctx context.Context, tenant shard.TenantID, c
 // AdmitChange checks a change of settings, and charges it to the tenant's rate if it is costly.
 // end must be called once the change has a verdict, or will not be sent.
 func (c *Client) AdmitChange(ctx context.Context, id shard.DatasetID, s shard.Metadata, to shard.Width) (end func(), _ error) {
-	cl := &claim{dataset: id.Name, creates: !s.Exists, span: c.Layout.Span(to)}
-	if cl.creates || cl.span > s.Span {
-		err := c.admit(ctx, id.Tenant, cl)
+	adding := &addition{dataset: id.Name, creates: !s.Exists, span: c.Layout.Span(to)}
+	if adding.creates || adding.span > s.Span {
+		err := c.admit(ctx, id.Tenant, adding)
 		if err != nil {
 			return nil, err
 		}
 	}
 	// A dataset's first change of width is free, so that many can be set up at once.
 	movesKeysAgain := to != s.Route.To && s.Route.Change > 0
-	if c.Rates != nil && (movesKeysAgain || max(cl.span, s.Span) > cheapSpan) {
+	if c.Rates != nil && (movesKeysAgain || max(adding.span, s.Span) > cheapSpan) {
 		err := c.Rates.Take(quota.Tenant(id.Tenant), quota.DatasetChangesPerMinute, 1, time.Now())
 		if err != nil {
-			cl.end()
+			adding.end()
 			return nil, err
 		}
 	}
-	return cl.end, nil
+	return adding.end, nil
 }
 
-// admit returns a apierr.QuotaExceeded unless the claim fits. It refuses only on
+// admit returns a apierr.QuotaExceeded unless the addition fits. It refuses only on
 // a survey that began after it was called, so what was dropped before is never counted.
-func (c *Client) admit(ctx context.Context, tenant shard.TenantID, cl *claim) error {
+func (c *Client) admit(ctx context.Context, tenant shard.TenantID, adding *addition) error {
 	if c.Limits == nil {
 		return nil
 	}
-	cl.step = surveyStep
-	for began, asked := time.Now(), now(); ; cl.step = patientStep {
-		err := c.admitOnce(ctx, tenant, cl, asked)
-		// The time may have gone in waiting for other claims' surveys, so each claim gets one patient try.
-		wasPatient := cl.step == patientStep
-		// The account is unlocked between tries, so that the tenant's other claims get their turn.
+	adding.step = surveyStep
+	for began, asked := time.Now(), now(); ; adding.step = patientStep {
+		err := c.admitOnce(ctx, tenant, adding, asked)
+		// The time may have gone in waiting for other additions' surveys, so each addition gets one patient try.
+		wasPatient := adding.step == patientStep
+		// The account is unlocked between tries, so that the tenant's other additions get their turn.
 		if !errors.Is(err, errUnsure) || wasPatient && time.Since(began)+patientStep > unsureFor || !beat.Sleep(ctx, restAfterRefusal) {
 			return err
 		}
@@ -260,9 +260,9 @@ func (c *Client) admit(ctx context.Context, tenant shard.TenantID, cl *claim) er
 	}
 }
 
-func (c *Client) admitOnce(ctx context.Context, tenant shard.TenantID, cl *claim, asked moment) error {
+func (c *Client) admitOnce(ctx context.Context, tenant shard.TenantID, adding *addition, asked moment) error {
 	a, limits := c.account(tenant), c.Limits(tenant)
-	if c.admitIfSpreading(a, cl, limits) {
+	if c.admitIfSpreading(a, adding, limits) {
 		return nil
 	}
 	select {
@@ -271,19 +271,19 @@ func (c *Client) admitOnce(ctx context.Context, tenant shard.TenantID, cl *claim
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	err := c.admitTotals(ctx, tenant, a, cl, limits, asked)
+	err := c.admitTotals(ctx, tenant, a, adding, limits, asked)
 	if err == nil {
-		err = c.admitSpread(ctx, tenant, a, cl, limits)
+		err = c.admitSpread(ctx, tenant, a, adding, limits)
 	}
 	if err == nil {
-		err = c.admitNames(ctx, tenant, a, cl, limits, asked)
+		err = c.admitNames(ctx, tenant, a, adding, limits, asked)
 	}
 	if err == nil {
-		cl.shardFields = nil
-		a.claims = append(a.claims, cl)
-		a.noteSpreading(cl, limits)
-		c.noteUse(tenant, a, quota.FieldBytes, cl.fieldBytes, limits.Get(quota.FieldBytes)-a.survey.fieldBytes/c.fieldLimitFactor())
-		c.noteUse(tenant, a, quota.Partitions, int64(cl.span)-int64(a.survey.spans[cl.dataset]), 0)
+		adding.shardFields = nil
+		a.additions = append(a.additions, adding)
+		a.noteSpreading(adding, limits)
+		c.noteUse(tenant, a, quota.FieldBytes, adding.fieldBytes, limits.Get(quota.FieldBytes)-a.survey.fieldBytes/c.fieldLimitFactor())
+		c.noteUse(tenant, a, quota.Partitions, int64(adding.span)-int64(a.survey.spans[adding.dataset]), 0)
 	} else if apierr.Is(err, apierr.QuotaExceeded) {
 		a.refusedAt = now()
 	}
@@ -296,41 +296,41 @@ func (a *account) restSince(ctx context.Context, surveyBegan moment) {
 	}
 }
 
-func (c *Client) admitTotals(ctx context.Context, tenant shard.TenantID, a *account, cl *claim, limits quota.Limits, asked moment) error {
+func (c *Client) admitTotals(ctx context.Context, tenant shard.TenantID, a *account, adding *addition, limits quota.Limits, asked moment) error {
 	var last holdings
 	if old := a.survey; old != nil {
 		last = old.held
-		if old.began.after(asked) && old.step >= cl.step {
-			return c.checkTotals(a, cl, limits, 1)
+		if old.began.after(asked) && old.step >= adding.step {
+			return c.checkTotals(a, adding, limits, 1)
 		}
-		usable := !cl.creates && time.Since(old.began.time) < surveyLasts && len(a.claims) < maxClaims
-		if usable && c.checkTotals(a, cl, limits, unseenNodes) == nil {
+		usable := !adding.creates && time.Since(old.began.time) < surveyLasts && len(a.additions) < maxAdditions
+		if usable && c.checkTotals(a, adding, limits, unseenNodes) == nil {
 			return nil
 		}
 		a.restSince(ctx, old.began)
 	}
 	shown := a.spreadBytes.Load()
-	s, err := c.surveyTenant(ctx, shard.AskHoldings{Tenant: tenant}, last, cl.step)
+	s, err := c.surveyTenant(ctx, shard.AskHoldings{Tenant: tenant}, last, adding.step)
 	if err != nil {
 		return err
 	}
 	a.survey = s
 	a.spreadBytes.Add(-shown)
-	a.claims = slices.DeleteFunc(a.claims, func(cl *claim) bool { return cl.shownBy(s.began) })
+	a.additions = slices.DeleteFunc(a.additions, func(adding *addition) bool { return adding.shownBy(s.began) })
 	maps.DeleteFunc(a.fields, func(_ string, set *fieldSet) bool { return time.Since(set.began.time) > surveyLasts })
-	return c.checkTotals(a, cl, limits, 1)
+	return c.checkTotals(a, adding, limits, 1)
 }
 
-// checkTotals adds the claims, each taken weight times, to the survey. It checks only
-// the limits that cl adds to, so a tenant over one limit can still work under the others.
-// It returns errUnsure if the claim fits, but would not if silent shards held the most that they can.
-func (c *Client) checkTotals(a *account, cl *claim, limits quota.Limits, weight int64) error {
+// checkTotals adds the additions, each taken weight times, to the survey. It checks only
+// the limits that adding adds to, so a tenant over one limit can still work under the others.
+// It returns errUnsure if the addition fits, but would not if silent shards held the most that they can.
+func (c *Client) checkTotals(a *account, adding *addition, limits quota.Limits, weight int64) error {
 	s, spans := a.survey, map[string]uint32{}
 	fieldBytes, shardBytes := a.spreadBytes.Load(), int64(0)
-	for _, other := range append(slices.Clip(a.claims), cl) {
+	for _, other := range append(slices.Clip(a.additions), adding) {
 		spans[other.dataset] = max(spans[other.dataset], other.span)
 		fieldBytes += other.fieldBytes
-		if other.at == cl.at && other.ended.Load() == 0 {
+		if other.at == adding.at && other.ended.Load() == 0 {
 			shardBytes += other.fieldBytes
 		}
 	}
@@ -353,17 +353,17 @@ func (c *Client) checkTotals(a *account, cl *claim, limits quota.Limits, weight 
 		partitions += a.addedByOthers(quota.Partitions, &s.heard)
 		surveyedBytes += a.addedByOthers(quota.FieldBytes, &s.heard)
 	}
-	takesShards := cl.creates || cl.span > 1
+	takesShards := adding.creates || adding.span > 1
 	for _, total := range []struct {
 		adds   bool
 		limit  quota.Limit
 		amount int64
 	}{
-		{cl.creates, quota.Datasets, datasets},
-		{cl.creates && !s.listed[cl.dataset], quota.DatasetNames, int64(len(s.listed)) + weight*newNames},
+		{adding.creates, quota.Datasets, datasets},
+		{adding.creates && !s.listed[adding.dataset], quota.DatasetNames, int64(len(s.listed)) + weight*newNames},
 		{takesShards, quota.Partitions, partitions},
-		{cl.fieldBytes > 0, quota.FieldBytes, cl.shardBytes + shardBytes},
-		{cl.fieldBytes > 0, quota.FieldBytes, (surveyedBytes + weight*fieldBytes) / c.fieldLimitFactor()},
+		{adding.fieldBytes > 0, quota.FieldBytes, adding.shardBytes + shardBytes},
+		{adding.fieldBytes > 0, quota.FieldBytes, (surveyedBytes + weight*fieldBytes) / c.fieldLimitFactor()},
 	} {
 		err := limits.Check(total.limit, total.amount)
 		if total.adds && err != nil {
@@ -377,7 +377,7 @@ func (c *Client) checkTotals(a *account, cl *claim, limits quota.Limits, weight 
 		}
 		partitions += int64(c.Layout.Shards - counted)
 	}
-	if cl.creates && datasets > limits.Get(quota.Datasets) || takesShards && (s.unlisted || partitions > limits.Get(quota.Partitions)) {
+	if adding.creates && datasets > limits.Get(quota.Datasets) || takesShards && (s.unlisted || partitions > limits.Get(quota.Partitions)) {
 		return errUnsure
 	}
 	return nil
@@ -389,16 +389,16 @@ func (c *Client) fieldLimitFactor() int64 { return max(int64(c.Layout.Shards)/sh
 // admitSpread bounds the entries that a tenant's datasets leave in the shards' catalogs. A shard keeps
 // one for every dataset that has lain on it, so that it can tell late records, and no directory says
 // where those are. So a sample of all the shards is read, unless there are too few names to matter.
-func (c *Client) admitSpread(ctx context.Context, tenant shard.TenantID, a *account, cl *claim, limits quota.Limits) error {
-	names := int64(len(a.survey.listed) + len(a.claims) + 1)
-	if cl.span <= 1 || names*int64(c.Layout.Shards) <= limits.Get(quota.PartitionsUsed) {
+func (c *Client) admitSpread(ctx context.Context, tenant shard.TenantID, a *account, adding *addition, limits quota.Limits) error {
+	names := int64(len(a.survey.listed) + len(a.additions) + 1)
+	if adding.span <= 1 || names*int64(c.Layout.Shards) <= limits.Get(quota.PartitionsUsed) {
 		return nil
 	}
 	question := shard.AskHoldings{Tenant: tenant}
 	// estimate also returns how many of the shards are silent.
 	estimate := func(shards []logtypes.Shard, count func([]shard.Holding) int) (total, silent int64) {
 		sample := sampleOf(shards, sampledShards)
-		for _, q := range c.askBriefly(ctx, sample, question, cl.step) {
+		for _, q := range c.askBriefly(ctx, sample, question, adding.step) {
 			total += int64(count(q.Holdings))
 			if q.Tenant != tenant {
 				silent++
@@ -406,14 +406,14 @@ func (c *Client) admitSpread(ctx context.Context, tenant shard.TenantID, a *acco
 		}
 		return total * int64(len(shards)) / int64(len(sample)), silent * int64(len(shards)) / int64(len(sample))
 	}
-	id := shard.DatasetID{Tenant: tenant, Name: cl.dataset}
-	kept, perhapsKept := estimate(c.Layout.ReadSet(id, cl.span), func(held []shard.Holding) int {
-		if slices.ContainsFunc(held, func(h shard.Holding) bool { return h.Name == cl.dataset }) {
+	id := shard.DatasetID{Tenant: tenant, Name: adding.dataset}
+	kept, perhapsKept := estimate(c.Layout.ReadSet(id, adding.span), func(held []shard.Holding) int {
+		if slices.ContainsFunc(held, func(h shard.Holding) bool { return h.Name == adding.dataset }) {
 			return 1
 		}
 		return 0
 	})
-	added := int64(cl.span) - kept
+	added := int64(adding.span) - kept
 	if added == 0 {
 		return nil
 	}
@@ -432,57 +432,57 @@ func (c *Client) admitSpread(ctx context.Context, tenant shard.TenantID, a *acco
 }
 
 // admitNames holds a dataset to its number of field names, over all of its shards.
-func (c *Client) admitNames(ctx context.Context, tenant shard.TenantID, a *account, cl *claim, limits quota.Limits, asked moment) error {
-	if len(cl.fields) == 0 {
+func (c *Client) admitNames(ctx context.Context, tenant shard.TenantID, a *account, adding *addition, limits quota.Limits, asked moment) error {
+	if len(adding.fields) == 0 {
 		return nil
 	}
-	set := a.fields[cl.dataset]
+	set := a.fields[adding.dataset]
 	if set != nil {
-		set.addSurveyed(cl.shardFields)
+		set.addSurveyed(adding.shardFields)
 	}
-	if set == nil || asked.after(set.began) && (cl.creates || !set.farFrom(limits, cl, a.addedByOthers(quota.FieldNames, &set.heard))) {
+	if set == nil || asked.after(set.began) && (adding.creates || !set.farFrom(limits, adding, a.addedByOthers(quota.FieldNames, &set.heard))) {
 		if set != nil {
 			a.restSince(ctx, set.began)
 		}
 		// A new dataset lies in its home alone, which has just been read. Reading
 		// that again, with the account locked, would make creates take turns at the log.
-		set = &fieldSet{began: cl.shardAsked, heard: a.heardSoFar(), names: map[shard.FieldHash]bool{}}
-		if !cl.creates || a.survey.spans[cl.dataset] > 0 {
+		set = &fieldSet{began: adding.shardAsked, heard: a.heardSoFar(), names: map[shard.FieldHash]bool{}}
+		if !adding.creates || a.survey.spans[adding.dataset] > 0 {
 			set.began = now()
 			var err error
-			set.names, err = c.FieldNames(ctx, shard.DatasetID{Tenant: tenant, Name: cl.dataset})
+			set.names, err = c.FieldNames(ctx, shard.DatasetID{Tenant: tenant, Name: adding.dataset})
 			if err != nil {
 				return err
 			}
 		}
 		set.surveyed = len(set.names)
-		set.addSurveyed(cl.shardFields)
-		for _, other := range a.claims {
-			if other.dataset == cl.dataset && !other.shownBy(set.began) {
+		set.addSurveyed(adding.shardFields)
+		for _, other := range a.additions {
+			if other.dataset == adding.dataset && !other.shownBy(set.began) {
 				set.add(other)
 			}
 		}
-		a.fields[cl.dataset] = set
+		a.fields[adding.dataset] = set
 	}
-	if added := set.lacks(cl); added > 0 {
+	if added := set.lacks(adding); added > 0 {
 		err := limits.Check(quota.FieldNames, int64(len(set.names)+added))
 		if err != nil {
-			return cl.naming(err, set.names)
+			return adding.naming(err, set.names)
 		}
 		c.noteUse(tenant, a, quota.FieldNames, int64(added), limits.Get(quota.FieldNames)-int64(len(set.names)+added))
 	}
-	set.add(cl)
+	set.add(adding)
 	return nil
 }
 
-func (set *fieldSet) farFrom(limits quota.Limits, cl *claim, byOthers int64) bool {
-	lacking := set.lacks(cl)
+func (set *fieldSet) farFrom(limits quota.Limits, adding *addition, byOthers int64) bool {
+	lacking := set.lacks(adding)
 	claimed := len(set.names) - set.surveyed + lacking
 	return lacking == 0 || int64(set.surveyed+unseenNodes*claimed)+byOthers <= limits.Get(quota.FieldNames)
 }
 
-func (set *fieldSet) lacks(cl *claim) (lacking int) {
-	for _, f := range cl.fields {
+func (set *fieldSet) lacks(adding *addition) (lacking int) {
+	for _, f := range adding.fields {
 		if !set.names[f] {
 			lacking++
 		}
@@ -499,8 +499,8 @@ func (set *fieldSet) addSurveyed(fields []shard.FieldHash) {
 	}
 }
 
-func (set *fieldSet) add(cl *claim) {
-	for _, f := range cl.fields {
+func (set *fieldSet) add(adding *addition) {
+	for _, f := range adding.fields {
 		set.names[f] = true
 	}
 }

@@ -1,10 +1,10 @@
 package writer
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/beat"
@@ -14,28 +14,51 @@ import (
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
+// A claim is a block's lock on the ids of its events: see shard/claims.go. This file takes claims, and takes them over.
+
 const (
 	// claimRoomFor is how long an answer to shard.AskClaimRoom is used.
 	claimRoomFor = time.Second
-	// A batch leaves a rival between firstPatience and lastPatience to finish, twice as long each time. Two that race could otherwise stop each other for ever.
+	// A batch leaves a rival between firstPatience and lastPatience to finish, twice as long each time.
+	// Two that race could otherwise stop each other for ever.
 	firstPatience, lastPatience = 20 * time.Millisecond, 2 * time.Second
+	// rangesPerClaim is enough to keep a few stray times apart from a batch's others.
+	rangesPerClaim = 4
 )
 
-// Claims is what a batch has found out about its events that have ids: see shard/claims.go. The zero Claims knows nothing.
+// Claims is what a batch has found out about its events that have ids. The zero Claims knows nothing.
 type Claims struct {
 	// Events are those in the batch's present block. None is there twice.
 	Events []shard.EventID
-	// Arrival is as in shard.Claimant.
-	Arrival int64
-	// AreLost is set if Fates has found them Lost. A claim that a repeat has made in its first try's name then yields.
-	AreLost bool
-	// Saved are those that other batches have saved, or probably have, and Receipt is that of one such batch.
+	// Saved are those that other batches have saved, and Receipt says where one of them is.
 	Saved   map[shard.EventID]bool
 	Receipt shard.Receipt
 
+	// times and arrival are as in shard.BatchClaim.
+	times   shard.TimeRanges
+	arrival int64
+	// abandoned are the blocks whose claims the batch may take over.
 	abandoned []shard.BlobID
 	patience  time.Duration
 }
+
+// Reset empties Events, for a block that is built anew with up to so many.
+func (c *Claims) Reset(events int) {
+	c.Events, c.times, c.arrival = make([]shard.EventID, 0, events), nil, 0
+}
+
+// Add notes an event of the block, and its row's time. That is its batch's arrival if the event is timeless.
+func (c *Claims) Add(e shard.EventID, at int64, isTimeless bool) {
+	c.Events = append(c.Events, e)
+	if isTimeless {
+		c.arrival = at
+	} else if !c.times.Has(at) {
+		c.times.Add(shard.TimeRange{First: at, Last: at}, rangesPerClaim)
+	}
+}
+
+// HasTimeless reports whether any of Events has no time of its own.
+func (c *Claims) HasTimeless() bool { return c.arrival != 0 }
 
 type seenRoom struct {
 	events uint64
@@ -55,33 +78,87 @@ func (c *Client) claimRoom(ctx context.Context, id shard.DatasetID) (uint64, err
 	return q.Room, nil
 }
 
-// claim must have succeeded, with no conflict, before a block's record is sent.
-func (c *Client) claim(ctx context.Context, id shard.DatasetID, to logtypes.Shard, blob shard.BlobID, b *Block) ([]shard.Conflict, error) {
-	var parts []shard.BatchClaim
-	var places []uint32 // of each part's batch
+// A claimPart is one record's worth of a block's claims. batches has the place in the block of each of its own.
+type claimPart struct {
+	shard.Claim
+	batches []uint32
+	events  int
+}
+
+func claimParts(id shard.DatasetID, to logtypes.Shard, blob shard.BlobID, b *Block) (parts []*claimPart) {
 	for i, claims := range b.Claims {
 		batch := &b.Batches[i]
-		for events := range slices.Chunk(claims.Events, shard.MaxClaimed) {
-			claimant := shard.Claimant{Key: batch.Key, Content: batch.Content, Shard: to, Blob: blob, KeyWasNew: claims.patience > 0, Arrival: claims.Arrival, At: shard.ThisPosition}
-			parts = append(parts, shard.BatchClaim{Claimant: claimant, Date: batch.Date, Events: events, Abandoned: claims.abandoned})
-			places = append(places, uint32(i))
+		claim := shard.BatchClaim{Date: batch.Date, Abandoned: claims.abandoned, Times: claims.times, Claimant: shard.Claimant{
+			Key: batch.Key, Content: batch.Content, Shard: to, Blob: blob,
+			KeyWasNew: claims.patience > 0, Arrival: claims.arrival, At: shard.ThisPosition, Marked: b.Marks != nil,
+		}}
+		for claim.Events = range slices.Chunk(claims.Events, shard.MaxClaimed) {
+			if len(parts) == 0 || parts[len(parts)-1].events+len(claim.Events) > shard.MaxClaimed {
+				parts = append(parts, &claimPart{Claim: shard.Claim{Dataset: id}})
+			}
+			last := parts[len(parts)-1]
+			last.Batches, last.batches, last.events = append(last.Batches, claim), append(last.batches, uint32(i)), last.events+len(claim.Events)
 		}
 	}
-	for len(parts) > 0 {
-		n := 0
-		for events := 0; n < len(parts) && events+len(parts[n].Events) <= shard.MaxClaimed; n++ {
-			events += len(parts[n].Events)
-		}
-		conflicts, err := c.appendClaim(ctx, id, parts[:n])
-		for i, conflict := range conflicts {
-			conflicts[i].Batch = places[conflict.Batch]
-		}
-		if err != nil || len(conflicts) > 0 {
-			return conflicts, err
-		}
-		parts, places = parts[n:], places[n:]
+	return parts
+}
+
+// claimEvents must have succeeded, with no conflict, before a block's record is sent. It claims the events that have ids,
+// and then looks in the blocks for those that may have been claimed before.
+func (c *Client) claimEvents(ctx context.Context, id shard.DatasetID, to logtypes.Shard, b *Block, record *shard.Data) ([]shard.Conflict, error) {
+	parts := claimParts(id, to, record.Block.Blob, b)
+	if len(parts) == 0 {
+		return nil, nil
 	}
-	return nil, nil
+	route, err := c.route(ctx, id, c.knowledge(id))
+	if err != nil {
+		return nil, err
+	}
+	var doubted []uint32
+	var last logtypes.Position
+	for i, part := range parts {
+		result, err := c.appendClaim(ctx, &part.Claim)
+		for j, conflict := range result.Conflicts {
+			result.Conflicts[j].Batch = part.batches[conflict.Batch]
+			doubted = append(doubted, part.batches[conflict.Batch])
+		}
+		if err != nil || result.Outcome != shard.Applied {
+			return result.Conflicts, err
+		}
+		last = result.Position
+		if record.Marks != nil && i == 0 {
+			for j := range record.Batches { // An earlier epoch's lookup proves nothing.
+				record.Batches[j].Mark.LookedUp = record.Batches[j].Mark.LookedUp && part.Epoch == record.Marks.Epoch
+			}
+			record.Marks = &shard.MarkCheck{Epoch: part.Epoch, Claimed: last, Change: route.Change}
+		}
+	}
+	if len(doubted) == 0 {
+		return nil, nil
+	}
+	return c.lookForEvents(ctx, id, b, record, slices.Compact(doubted), last)
+}
+
+// appendClaim fills in the rest of a record. Its outcome is Applied or KeyConflict.
+func (c *Client) appendClaim(ctx context.Context, record *shard.Claim) (result Result, err error) {
+	home := c.Layout.Home(record.Dataset)
+	record.KeyWindow, record.Epoch = c.KeyWindow, c.knowledge(record.Dataset).knownForgotten(home).Epoch
+	record.Room, err = c.claimRoom(ctx, record.Dataset)
+	if err != nil {
+		return Result{}, err
+	}
+	for range 2 {
+		result, err = c.Append(ctx, home, record)
+		if err != nil || result.Outcome != shard.Stale {
+			return result, err
+		}
+		forgotten, err := c.askForgotten(ctx, record.Dataset, home)
+		if err != nil {
+			return Result{}, err
+		}
+		record.Epoch = forgotten.Epoch
+	}
+	return Result{}, errCannotCheck(errEpochChanged)
 }
 
 // abandon deletes a block that can never be added, and lets its batches claim their events again.
@@ -92,196 +169,103 @@ func (c *Client) abandon(ctx context.Context, to logtypes.Shard, blob shard.Blob
 	}
 }
 
-func (c *Client) holders(ctx context.Context, id shard.DatasetID, all []shard.EventID) (rivals []shard.HeldEvents, err error) {
+func (c *Client) askClaims(ctx context.Context, id shard.DatasetID, all []shard.EventID) (held []shard.HeldEvents, err error) {
 	for events := range slices.Chunk(all, shard.MaxClaimed) {
 		q := shard.AskClaims{Dataset: id, Events: events}
 		if _, err := shard.Ask(ctx, c.Log, c.Layout.Home(id), &q); err != nil {
 			return nil, err
 		}
-		rivals = append(rivals, q.Held...)
+		held = append(held, q.Held...)
 	}
-	return rivals, nil
+	return held, nil
 }
 
-// ClaimNothing precedes the receipt of a batch whose events others have saved. It shows a backup how much of the home that rests on.
-func (c *Client) ClaimNothing(ctx context.Context, id shard.DatasetID, b *shard.Batch) error {
-	_, err := c.appendClaim(ctx, id, []shard.BatchClaim{{Claimant: shard.Claimant{Key: b.Key}, Date: b.Date}})
-	return err
+// A rival is a batch that has claimed some events, and whose block is not on its way any more.
+type rival struct {
+	shard.HeldEvents
+	// holder is nil if the batch has no receipt.
+	holder *Holder
 }
 
-func (c *Client) appendClaim(ctx context.Context, id shard.DatasetID, batches []shard.BatchClaim) ([]shard.Conflict, error) {
-	room, err := c.claimRoom(ctx, id)
+// stopRivals finds who has claimed some events. A block of theirs that has not been added
+// after patience never will be. stopped are the blocks of which that is known already.
+func (c *Client) stopRivals(ctx context.Context, id shard.DatasetID, events []shard.EventID, patience time.Duration, stopped []shard.BlobID) ([]rival, error) {
+	stopAt := time.Now().Add(patience)
+	held, err := c.askClaims(ctx, id, events)
 	if err != nil {
 		return nil, err
 	}
-	result, err := c.Append(ctx, c.Layout.Home(id), &shard.Claim{Dataset: id, Batches: batches, KeyWindow: c.KeyWindow, Room: room})
-	return result.Conflicts, err
-}
-
-// eachHolder calls visit, one call at a time, for each batch that has claimed some of the events. If that has not
-// been saved by stopAt, it never will be, and its Holder is nil. So it is if the batch is superseded: its key has a receipt for another selection of its request's events.
-func (c *Client) eachHolder(ctx context.Context, id shard.DatasetID, events []shard.EventID, try idempotency.Date, stopAt time.Time, visit func(rival shard.HeldEvents, holder *Holder, superseded bool)) error {
-	rivals, err := c.holders(ctx, id, events)
-	if err != nil {
-		return err
-	}
-	var mu sync.Mutex
-	return ForEach(rivals, func(_ int, rival shard.HeldEvents) error {
-		holder, err := c.finalHolder(ctx, id, rival.Claimant, try, stopAt)
-		if err != nil {
-			return err
-		}
-		superseded := holder != nil && holder.Content != rival.Content
-		if superseded {
-			holder = nil
-		}
-		if holder != nil {
-			holder.arrival = rival.Arrival
-			holder.mayLack, err = c.mayLack(ctx, id, rival.Claimant)
-			if err != nil {
+	rivals := make([]rival, len(held))
+	return rivals, ForEach(held, func(i int, claim shard.HeldEvents) error {
+		receipt, known, err := c.Receipt(ctx, id, claim.Key)
+		// A receipt stops every later try of its batch, but one from before the block was named may be about to be forgotten.
+		if err == nil && (!known || receipt.Kept < claim.Blob.Era.Start()) && !slices.Contains(stopped, claim.Blob) {
+			if !known && !beat.Sleep(ctx, time.Until(stopAt)) {
+				return ctx.Err()
+			}
+			if _, err := c.Append(ctx, claim.Shard, &shard.Abandon{Blob: claim.Blob}); err != nil {
 				return err
 			}
+			receipt, known, err = c.Receipt(ctx, id, claim.Key)
 		}
-		mu.Lock()
-		defer mu.Unlock()
-		visit(rival, holder, superseded)
-		return nil
-	})
-}
-
-// traceEvents returns the holders of events, and the claims that have no receipt. It passes over zero ids.
-func (c *Client) traceEvents(ctx context.Context, id shard.DatasetID, events []shard.EventID) (holders map[shard.EventID]*Holder, unsaved []shard.HeldEvents, err error) {
-	events = slices.DeleteFunc(slices.Clone(events), func(e shard.EventID) bool { return e == shard.EventID{} })
-	holders = map[shard.EventID]*Holder{}
-	err = c.eachHolder(ctx, id, events, idempotency.Date{}, time.Now().Add(firstPatience), func(rival shard.HeldEvents, holder *Holder, superseded bool) {
-		if holder == nil {
-			if !superseded { // or else a repeat has claimed them, and no block was lost
-				unsaved = append(unsaved, rival)
-			}
-			return
-		}
-		for _, e := range rival.Events {
-			holders[e] = holder
-		}
-	})
-	return holders, unsaved, err
-}
-
-// lostEvents returns the events of those unsaved claims which show that a block is lost, to which own has left them.
-// The others tell no more than a forgotten claim does.
-func (c *Client) lostEvents(ctx context.Context, id shard.DatasetID, own *Holder, unsaved []shard.HeldEvents) (map[shard.EventID]bool, error) {
-	if len(unsaved) == 0 {
-		return nil, nil
-	}
-	s, err := c.Metadata(ctx, id)
-	if err != nil {
-		return nil, err
-	}
-	var mu sync.Mutex
-	lost := map[shard.EventID]bool{}
-	err = ForEach(unsaved, func(_ int, rival shard.HeldEvents) error {
-		if !rival.KeyWasNew && rival.Blob.Era.Start() > own.Kept { // It met no claim, so the one that own relied on was gone.
-			return nil
-		}
-		isLost, err := c.isLost(ctx, id, s, rival.Claimant)
-		mu.Lock()
-		defer mu.Unlock()
-		for _, e := range rival.Events {
-			lost[e] = isLost
+		rivals[i].HeldEvents = claim
+		if known && receipt.Content == claim.Content { // or else another selection of the request's events was saved
+			rivals[i].holder = &Holder{Receipt: receipt, claim: claim.Claimant}
 		}
 		return err
 	})
-	return lost, err
 }
 
-// isLost is for a batch without a receipt. That also goes when its window ends, by its own shard's horizon, and the claim
-// may stay for longer. The window starts after the block was named. A horizon never falls, and goes wherever the key goes.
-func (c *Client) isLost(ctx context.Context, id shard.DatasetID, s shard.Metadata, batch shard.Claimant) (bool, error) {
-	named := batch.Blob.Era.Start()
-	horizon, err := c.keyHorizon(ctx, id, c.Layout.Owner(id, batch.Key, s.Route.From), c.Layout.Owner(id, batch.Key, s.Route.To))
-	if err != nil || named >= horizon {
-		return err == nil, err
-	}
-	// An owner that has joined since had none of the dataset's stalls. But the block's shard keeps the receipt when the key moves.
-	if !slices.Contains(c.Layout.ReadSet(id, max(s.Span, 1)), batch.Shard) {
-		return false, nil
-	}
-	kept := shard.AskReceipt{Dataset: id, Key: batch.Key}
-	if _, err := shard.Ask(ctx, c.Log, batch.Shard, &kept); err != nil || kept.Known {
-		return false, err
-	}
-	horizon, err = c.keyHorizon(ctx, id, batch.Shard)
-	return err == nil && named >= horizon, err
-}
-
-// keyHorizon returns the latest among some shards.
-func (c *Client) keyHorizon(ctx context.Context, id shard.DatasetID, shards ...logtypes.Shard) (latest logtypes.Time, _ error) {
-	for _, s := range slices.Compact(shards) {
-		q := shard.AskOlderKeys{Dataset: id}
-		if _, err := shard.Ask(ctx, c.Log, s, &q); err != nil {
-			return 0, err
-		}
-		latest = max(latest, q.Horizon)
-	}
-	return latest, nil
-}
-
-// ResolveClaims is for a batch without a receipt. It finds out which of its rivals are saved, and stops the others.
+// ResolveClaims is for a batch without a receipt, whose events others have claimed or saved. It stops those rivals, and finds
+// out which events are Saved. The batch may then claim the others. r is all of the batch, and try is its date.
 //
 // Ids belong to a dataset's incarnation: what a drop has taken is saved anew, unless this try arrived before the drop.
-func (c *Client) ResolveClaims(ctx context.Context, id shard.DatasetID, try idempotency.Date, claims *Claims) error {
+func (c *Client) ResolveClaims(ctx context.Context, id shard.DatasetID, try idempotency.Date, r Repeat, claims *Claims) error {
 	claims.patience = min(max(2*claims.patience, firstPatience), lastPatience)
-	stopAt := time.Now().Add(claims.patience/2 + rand.N(claims.patience))
-	isLandmark := map[shard.EventID]bool{} // for each event that is claimed
-	var stopped []shard.Claimant
-	err := c.eachHolder(ctx, id, claims.Events, try, stopAt, func(rival shard.HeldEvents, holder *Holder, _ bool) {
-		yields := holder == nil || holder.since.Dropped || claims.AreLost && holder.mayLack
-		for _, e := range rival.Events {
-			isLandmark[e] = rival.Thinned && !yields
-		}
-		if holder == nil && rival.KeyWasNew {
-			stopped = append(stopped, rival.Claimant)
-		}
-		if yields {
-			claims.abandoned = append(claims.abandoned, rival.Blob)
-			return
-		}
-		claims.Receipt = holder.Receipt
-		for _, e := range rival.Events {
-			lazymap.Put(&claims.Saved, e, true)
-		}
-	})
+	rivals, err := c.stopRivals(ctx, id, claims.Events, claims.patience/2+rand.N(claims.patience), claims.abandoned)
 	if err != nil {
 		return err
 	}
-	claims.leaveOutForgotten(isLandmark)
-	return ForEach(stopped, func(_ int, rival shard.Claimant) error { return c.note(ctx, id, stoppedKey(rival)) })
+	isOpen := make(map[shard.EventID]bool, len(claims.Events))
+	for _, e := range claims.Events {
+		isOpen[e] = true
+	}
+	f, err := c.newFates(id, r, rivals)
+	if err != nil {
+		return err
+	}
+	f.try, f.forgetsDrops = try, true
+	for i := range f.rows {
+		f.rows[i].isOpen = isOpen[f.rows[i].id]
+	}
+	if err := f.find(ctx); err != nil {
+		return err
+	}
+	for _, row := range f.rows {
+		if isOpen[row.id] && row.fate != Unsaved {
+			lazymap.Put(&claims.Saved, row.id, true)
+			claims.Receipt = cmp.Or(row.savedAt, claims.Receipt)
+		}
+	}
+	for _, rival := range rivals {
+		if !slices.Contains(claims.abandoned, rival.Blob) {
+			claims.abandoned = append(claims.abandoned, rival.Blob)
+		}
+	}
+	return nil
 }
 
-// leaveOutForgotten takes the unclaimed events near those of a thinned claim for the ones that it has forgotten. They are then Untraced.
-func (c *Claims) leaveOutForgotten(isLandmark map[shard.EventID]bool) {
-	for i, landmark := range c.Events {
-		if !isLandmark[landmark] {
-			continue
-		}
-		for _, e := range c.Events[max(i+1-shard.ThinnedSpacing, 0):min(i+shard.ThinnedSpacing, len(c.Events))] {
-			if _, claimed := isLandmark[e]; !claimed {
-				c.Saved[e] = true
-			}
-		}
+// NoteLeftOut must precede the receipt of a batch that leaves events to others. Only the nodes of the last release
+// read the note, so it is not written once they are gone for good.
+func (c *Client) NoteLeftOut(ctx context.Context, id shard.DatasetID, key shard.Key) error {
+	if c.WritesMarks() {
+		return nil
 	}
-}
-
-// finalHolder is HolderOf, except that the rival's block is never added if it finds none.
-func (c *Client) finalHolder(ctx context.Context, id shard.DatasetID, rival shard.Claimant, try idempotency.Date, stopAt time.Time) (*Holder, error) {
-	if holder, err := c.holderFor(ctx, id, rival, try); holder != nil || err != nil {
-		return holder, err
+	if _, known, err := c.Receipt(ctx, id, key); known || err != nil { // the other may be an earlier try, which has them all
+		return err
 	}
-	if !beat.Sleep(ctx, time.Until(stopAt)) {
-		return nil, ctx.Err()
-	}
-	if _, err := c.Append(ctx, rival.Shard, &shard.Abandon{Blob: rival.Blob}); err != nil {
-		return nil, err
-	}
-	return c.holderFor(ctx, id, rival, try)
+	note := shard.KeyOf("\x00left out " + string(key[:])) // no header can hold that key
+	copy(note[:4], key[:])                                // so that it has the batch's shard
+	_, err := c.AbortKey(ctx, id, note, shard.NoteSelection)
+	return err
 }

@@ -50,6 +50,10 @@ type Config struct {
 	ShardFieldBytes int64
 	// AcquirePlanner, if set, waits for a processor on which to plan a delete's condition.
 	AcquirePlanner func(context.Context, shard.TenantID) (done func(), err error)
+	// FilterBytes bounds the filters that lookups keep of blocks' marks.
+	FilterBytes int64
+	// OnLookup, if set, is called for each lookup in the blocks.
+	OnLookup func()
 }
 
 // Client is safe for concurrent use.
@@ -60,6 +64,7 @@ type Client struct {
 	started   time.Time
 	lastStamp atomic.Pointer[seenStamp]
 	keyWatch  keyWatch
+	filters   filterCache
 	// serial numbers the blobs that this client names, from a random start.
 	serial atomic.Uint32
 
@@ -84,6 +89,12 @@ func New(cfg Config) *Client {
 	}
 	if cfg.ClusterVersion == nil {
 		cfg.ClusterVersion = version.Latest
+	}
+	if cfg.FilterBytes == 0 {
+		cfg.FilterBytes = defaultFilterBytes
+	}
+	if cfg.OnLookup == nil {
+		cfg.OnLookup = func() {}
 	}
 	c := &Client{Config: cfg, started: time.Now(), known: map[shard.DatasetID]*knowledge{}, accounts: map[shard.TenantID]*account{}}
 	var start [4]byte

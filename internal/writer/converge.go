@@ -110,7 +110,8 @@ func (c *Client) handOver(ctx context.Context, adopt shard.Adopt, giver logtypes
 				return err
 			}
 			result, err := c.Append(ctx, taker, &shard.Open{
-				Adopt: adopt, Giver: giver, Receipts: needed, Horizon: q.Horizon, Reached: q.Reached, Keyless: q.Keyless, Last: last, Cursor: cursor,
+				Adopt: adopt, Giver: giver, Receipts: needed, Horizon: q.Horizon, Reached: q.Reached, Keyless: q.Keyless,
+				Forgotten: q.Forgotten, Last: last, Cursor: cursor,
 			})
 			if err == nil && result.Outcome != shard.Applied {
 				err = ErrOvertaken

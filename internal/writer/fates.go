@@ -4,19 +4,23 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"sync"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/block"
-	"github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/idempotency"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
-// A receipt shows that a batch was saved once, and not that its events are there now. They may have been
-// removed since, or have been left to another batch that is lost. This file finds out, for a sender that repeats them.
+// A receipt shows that a batch was saved once, and not that its events are there now. They may have been removed
+// since, or have been left to another batch that is lost. This file finds out, for a sender that repeats them:
+//
+//   - An event whose row is visible is Kept.
+//   - Otherwise it is Removed if something within the key window may have taken it: see removals.go.
+//   - Otherwise it is Unsaved.
+//
+// An event without an id needs no lookup while its batch has a receipt, unless something may have taken it.
 
-// Fate is what has become of an event that is not saved again.
+// Fate is what has become of an event that a sender repeats.
 type Fate uint8
 
 const (
@@ -24,343 +28,339 @@ const (
 	Kept Fate = iota
 	// Removed ones were saved, and a delete, a replacement, a drop or a shorter retention may have taken them since.
 	Removed
-	// Untraced ones may have been left to another batch, and nothing remembers to which.
-	Untraced
-	// Lost ones were left to a batch that has no receipt within its window, or are in no block, after a restore or an accepted loss.
-	Lost
+	// Unsaved ones have an id, and have never been saved, or went in a restore or an accepted loss.
+	Unsaved
 )
 
-// Holder is a batch that has a receipt, and what has been removed since.
-type Holder struct {
-	shard.Receipt
-	since shard.AskRemovals
-	// mayLack is set if its block may lack the events that another try has claimed in its name.
-	mayLack bool
-	// arrival is that of its claim, or zero.
-	arrival int64
+// Repeat is some events that may have been saved before.
+type Repeat struct {
+	// Block has a row for each, and Events the id of each row, or zero.
+	Block  *Block
+	Events []shard.EventID
+	// WasSaved is set if their request is known to have been saved. Own is then its batch, unless the receipt
+	// has gone, and Marks are those that the batch's rows without an id may have.
+	WasSaved bool
+	Own      *Holder
+	Marks    []block.Mark
 }
 
-// IsUntouched reports whether nothing can have removed any of its events.
-func (h *Holder) IsUntouched() bool {
-	return !h.since.MatchesAll && !h.since.Erased && len(h.since.Deletes) == 0 && h.since.Expired == shard.Interval{}
-}
-
-// mayHaveExpired is for an event that has that time in a repeat's block.
-func (h *Holder) mayHaveExpired(b *Block, at int64) bool {
-	if slices.Contains(b.Arrivals, at) { // it was saved with its first try's arrival: see idempotency.Date.WindowStart
-		return h.Kept.Add(-3*clock.MaxLife) < h.since.Expired.To
-	}
-	return h.since.Expired.Has(logtypes.Time(at))
-}
-
-func (b *Block) times() (*block.Column, error) {
-	header, err := block.ReadHeader(b.Bytes)
+// Fates returns that of each of a repeat's rows.
+func (c *Client) Fates(ctx context.Context, id shard.DatasetID, r Repeat) ([]Fate, error) {
+	events := slices.DeleteFunc(slices.Clone(r.Events), func(e shard.EventID) bool { return e == shard.EventID{} })
+	rivals, err := c.stopRivals(ctx, id, events, firstPatience, nil)
 	if err != nil {
 		return nil, err
 	}
-	return wholeBlock{header, b.Bytes, map[int]*block.Column{}}.Column(block.TimeColumn)
-}
-
-// HolderOf returns nil if the key has no receipt.
-func (c *Client) HolderOf(ctx context.Context, id shard.DatasetID, key shard.Key) (*Holder, error) {
-	return c.holderFor(ctx, id, shard.Claimant{Key: key}, idempotency.Date{})
-}
-
-func (c *Client) holderFor(ctx context.Context, id shard.DatasetID, batch shard.Claimant, try idempotency.Date) (*Holder, error) {
-	receipt, known, err := c.Receipt(ctx, id, batch.Key)
-	if err != nil || !known {
-		return nil, err
+	f, err := c.newFates(id, r, rivals)
+	if err == nil {
+		err = f.find(ctx)
 	}
-	home := shard.AskDrops{Dataset: id, Try: try}
-	if _, err := shard.Ask(ctx, c.Log, c.Layout.Home(id), &home); err != nil {
-		return nil, err
+	if err == nil && r.WasSaved {
+		err = f.screenUnsaved(ctx)
 	}
-	h := &Holder{Receipt: receipt, since: shard.AskRemovals{Dataset: id, After: receipt.Position, Drops: home.Drops, Retention: home.Retention, Claimed: batch.At}}
-	_, err = shard.Ask(ctx, c.Log, receipt.Shard, &h.since)
-	return h, err
-}
-
-// noteKey begins as its batch's key does, and so always has the same shard.
-func noteKey(key shard.Key, about string) shard.Key {
-	note := shard.KeyOf("\x00" + about + " " + string(key[:])) // no header can hold that key
-	copy(note[:4], key[:])
-	return note
-}
-
-func leftOutKey(key shard.Key) shard.Key { return noteKey(key, "left out") }
-
-// stoppedKey is noted before a try's events pass to another claim, and so before a later try can leave them out.
-func stoppedKey(try shard.Claimant) shard.Key {
-	return noteKey(try.Key, "stopped "+try.Blob.Name(try.Shard))
-}
-
-func (c *Client) note(ctx context.Context, id shard.DatasetID, key shard.Key) error {
-	_, err := c.AbortKey(ctx, id, key, shard.NoteSelection)
-	return err
-}
-
-// NoteLeftOut must precede the receipt of a batch that leaves events to others. No loss then keeps that without the note.
-func (c *Client) NoteLeftOut(ctx context.Context, id shard.DatasetID, key shard.Key) error {
-	if _, known, err := c.Receipt(ctx, id, key); known || err != nil { // the other may be an earlier try, which has them all
-		return err
-	}
-	return c.note(ctx, id, leftOutKey(key))
-}
-
-func (c *Client) hasLeftOut(ctx context.Context, id shard.DatasetID, key shard.Key) (bool, error) {
-	_, noted, err := c.Receipt(ctx, id, leftOutKey(key))
-	return noted, err
-}
-
-// mayLack reports whether a key's receipt may be that of another try than the claimant, which left some of its events out.
-func (c *Client) mayLack(ctx context.Context, id shard.DatasetID, try shard.Claimant) (bool, error) {
-	leftOut, err := c.hasLeftOut(ctx, id, try.Key)
-	if err != nil || !leftOut || !try.KeyWasNew {
-		return leftOut, err
-	}
-	_, stopped, err := c.Receipt(ctx, id, stoppedKey(try)) // a loss can bring such a try's claim back
-	return stopped, err
-}
-
-// Fates returns that of each of a block's rows. events has their ids, or zero for those without one. own is
-// the batch that they first came in, or nil if that has no receipt.
-func (c *Client) Fates(ctx context.Context, id shard.DatasetID, own *Holder, b *Block, events []shard.EventID) ([]Fate, error) {
-	holders, unsaved, err := c.traceEvents(ctx, id, events)
 	if err != nil {
 		return nil, err
 	}
-	leftOut := own == nil
-	if own != nil {
-		leftOut, err = c.hasLeftOut(ctx, id, own.Key)
-		if err != nil {
-			return nil, err
-		}
+	fates := make([]Fate, len(f.rows))
+	for i, row := range f.rows {
+		fates[i] = row.fate
 	}
-	var lost map[shard.EventID]bool
-	if own != nil && leftOut {
-		lost, err = c.lostEvents(ctx, id, own, unsaved)
-		if err != nil {
-			return nil, err
-		}
-	}
-	fates, rowsOf := make([]Fate, len(events)), map[*Holder][]int{}
-	for row, e := range events {
-		holder := holders[e]
-		switch {
-		case holder != nil && holder.mayLack:
-			fates[row] = Untraced
-		case holder != nil:
-			rowsOf[holder] = append(rowsOf[holder], row)
-			continue
-		case lost[e]:
-			fates[row] = Lost
-		case leftOut && e != shard.EventID{}:
-			fates[row] = Untraced
-		}
-		if own != nil {
-			rowsOf[own] = append(rowsOf[own], row)
-		}
-	}
-	r := repeat{Client: c, id: id, block: b, events: events, rowsOf: rowsOf, fates: fates}
-	r.prints = sync.OnceValues(func() ([]fingerprint, error) { return fingerprints(b.Bytes) })
-	if err := markExpired(b, rowsOf, fates); err != nil {
-		return nil, err
-	}
-	if err := r.markRemoved(ctx); err != nil || own == nil {
-		return fates, err
-	}
-	return fates, r.markLost(ctx)
+	return fates, nil
 }
 
-// A repeat is a block whose fates are being worked out.
-type repeat struct {
+// fateFinder works out the fates of a repeat's rows.
+type fateFinder struct {
 	*Client
+	Repeat
 	id     shard.DatasetID
-	block  *Block
-	events []shard.EventID
-	prints func() ([]fingerprint, error)
-	rowsOf map[*Holder][]int
-	fates  []Fate
+	opened *block.Block
+	rows   []repeatedRow
+	// try is as in shard.AskDrops. forgetsDrops makes Unsaved what a drop before that try has taken.
+	try          idempotency.Date
+	forgetsDrops bool
 }
 
-// asSaved returns the fingerprint that a row would have got in a batch with that arrival.
-func (r *repeat) asSaved(p fingerprint, arrival int64) fingerprint {
-	if slices.Contains(r.block.Arrivals, p.time) {
-		p.time = cmp.Or(arrival, anyTime)
+type repeatedRow struct {
+	number int
+	id     shard.EventID
+	// time is the one that the row was saved with. If it isTimeless, that is its holder's arrival, or else anyArrival.
+	time       int64
+	isTimeless bool
+	// holder is the batch that has claimed the event, if that has a receipt.
+	holder *Holder
+	// mayBeThinned is set if a thinned claim of cluster version 3 may have had the event.
+	mayBeThinned bool
+	removal      removal
+
+	// isOpen is set until the row has its fate. savedAt may then say where it was saved.
+	isOpen  bool
+	fate    Fate
+	savedAt shard.Receipt
+}
+
+func (r *repeatedRow) hasID() bool { return r.id != shard.EventID{} }
+
+// isUnmarked reports whether the event's block is known to be from before cluster version 4.
+func (r *repeatedRow) isUnmarked() bool { return r.holder != nil && !r.holder.claim.Marked }
+
+func (r *repeatedRow) settle(fate Fate) { r.isOpen, r.fate = false, fate }
+
+func (c *Client) newFates(id shard.DatasetID, r Repeat, rivals []rival) (*fateFinder, error) {
+	opened, err := block.Open(r.Block.Bytes)
+	if err != nil {
+		return nil, err
 	}
-	return p
+	times, err := opened.Column(block.TimeColumn)
+	if err != nil {
+		return nil, err
+	}
+	claimedBy := map[shard.EventID]*rival{}
+	for i := range rivals {
+		for _, e := range rivals[i].Events {
+			claimedBy[e] = &rivals[i]
+		}
+	}
+	f := &fateFinder{Client: c, Repeat: r, id: id, opened: opened, rows: make([]repeatedRow, len(r.Events))}
+	for i, e := range r.Events {
+		row := &f.rows[i]
+		*row = repeatedRow{number: i, id: e, time: times.Int(i), isTimeless: slices.Contains(r.Block.Arrivals, times.Int(i))}
+		row.isOpen = row.hasID() || r.WasSaved
+		claimant := claimedBy[e]
+		if claimant == nil && row.hasID() {
+			claimant = thinnedNeighbour(r.Events, i, claimedBy, rivals)
+			row.mayBeThinned = claimant != nil
+		} else if claimant != nil {
+			row.holder = claimant.holder
+		}
+		if row.isTimeless {
+			row.time = anyArrival
+		}
+		if claimant != nil && row.isTimeless {
+			row.time = cmp.Or(claimant.Arrival, anyArrival)
+		}
+		if claimant != nil && claimant.holder != nil {
+			row.savedAt = claimant.holder.Receipt
+		}
+	}
+	return f, nil
 }
 
-func markExpired(b *Block, rowsOf map[*Holder][]int, fates []Fate) error {
-	readTimes := sync.OnceValues(b.times)
-	for holder, rows := range rowsOf {
-		if holder.since.Expired == (shard.Interval{}) {
-			continue
+// thinnedNeighbour returns the holder of a thinned claim on an event near the ith, or nil.
+func thinnedNeighbour(events []shard.EventID, i int, claimedBy map[shard.EventID]*rival, rivals []rival) *rival {
+	if !slices.ContainsFunc(rivals, func(r rival) bool { return r.Thinned }) {
+		return nil
+	}
+	for _, e := range events[max(i+1-shard.ThinnedSpacing, 0):min(i+shard.ThinnedSpacing, len(events))] {
+		if r := claimedBy[e]; r != nil && r.Thinned && r.holder != nil {
+			return r
 		}
-		times, err := readTimes()
+	}
+	return nil
+}
+
+// openRows returns the rows without a fate for which want holds.
+func (f *fateFinder) openRows(want func(*repeatedRow) bool) (rows []*repeatedRow) {
+	for i := range f.rows {
+		if row := &f.rows[i]; row.isOpen && want(row) {
+			rows = append(rows, row)
+		}
+	}
+	return rows
+}
+
+func anyRow(*repeatedRow) bool { return true }
+
+// find gives every open row its fate. The cheap steps come first.
+func (f *fateFinder) find(ctx context.Context) error {
+	steps := [...]func(context.Context) error{f.findByMarks, f.weighRemovals, f.trustReceipts, f.findTimeless, f.findByValues}
+	for _, step := range steps {
+		if len(f.openRows(anyRow)) == 0 {
+			break
+		}
+		if err := step(ctx); err != nil {
+			return err
+		}
+	}
+	for _, row := range f.openRows(anyRow) {
+		f.settleMissing(row)
+	}
+	return nil
+}
+
+// settleMissing is for a row that is not visible in the dataset.
+func (f *fateFinder) settleMissing(row *repeatedRow) {
+	switch {
+	case row.removal == expired:
+		row.settle(Kept)
+	case row.removal >= possiblyRemoved || !row.hasID():
+		row.settle(Removed)
+	default:
+		row.settle(Unsaved)
+	}
+}
+
+// findByMarks looks for the events with ids whose times are known.
+func (f *fateFinder) findByMarks(ctx context.Context) error {
+	var search markSearch
+	var likely []logtypes.Shard
+	rows := f.openRows(func(r *repeatedRow) bool { return r.hasID() && r.time != anyArrival && !r.isUnmarked() })
+	for _, row := range rows {
+		search.timed = append(search.timed, timedMark{row.time, row.id})
+		if by := cmp.Or(row.holder, f.Own); by != nil && !slices.Contains(likely, by.Shard) {
+			likely = append(likely, by.Shard)
+		}
+	}
+	return f.settleByMarks(ctx, &search, rows, likely...)
+}
+
+func (f *fateFinder) settleByMarks(ctx context.Context, search *markSearch, rows []*repeatedRow, likely ...logtypes.Shard) error {
+	distinct := make(map[shard.EventID]bool, len(rows))
+	for _, row := range rows {
+		distinct[row.id] = true
+	}
+	if err := f.lookForMarks(ctx, f.id, search, len(distinct), likely...); err != nil {
+		return err
+	}
+	for _, row := range rows {
+		switch seen := search.found[row.id]; seen.presence {
+		case visible:
+			row.settle(Kept)
+			row.savedAt = shard.Receipt{Shard: seen.shard, Position: seen.position}
+		case justDeleted:
+			row.settle(Removed)
+			row.savedAt = shard.Receipt{Shard: seen.shard, Position: seen.position}
+		}
+	}
+	return nil
+}
+
+// trustReceipts settles the rows that need no further lookup. A receipt stands for those that have no mark of their own.
+func (f *fateFinder) trustReceipts(ctx context.Context) error {
+	var guard shard.ReplayGuard
+	if len(f.openRows((*repeatedRow).isUnmarked)) > 0 {
+		var err error
+		guard, err = f.GuardOf(ctx, f.id)
 		if err != nil {
 			return err
 		}
-		for _, row := range rows {
-			if holder.mayHaveExpired(b, times.Int(row)) {
-				fates[row] = Removed
-			}
+	}
+	for _, row := range f.openRows(anyRow) {
+		// After a rollback, a claim may be that of a batch which had left the event to a block that is lost.
+		hasReceipt := !row.hasID() && f.Own != nil || row.isUnmarked() && !guard.Active
+		switch {
+		case hasReceipt && row.removal <= expired:
+			row.settle(Kept)
+		case !row.hasID() && f.Own == nil && row.isTimeless: // Its request is saved, and nothing says when it arrived.
+			row.settle(Kept)
 		}
 	}
 	return nil
 }
 
-func (r *repeat) markRemoved(ctx context.Context) error {
-	byShard := map[logtypes.Shard][]*Holder{}
-	for holder := range r.rowsOf {
-		byShard[holder.Shard] = append(byShard[holder.Shard], holder)
+// findTimeless looks for the events with ids that had no time, among all the arrivals of the key window. That is dear, so it
+// does so only if their claims may have gone within their window, or if a receipt shows a batch with them, and nothing tells where they are.
+func (f *fateFinder) findTimeless(ctx context.Context) error {
+	rows := f.openRows(func(r *repeatedRow) bool { return r.hasID() && r.isTimeless && !r.isUnmarked() })
+	if len(rows) == 0 || !f.WritesMarks() {
+		return nil
 	}
-	for at, holders := range byShard {
-		doubted, err := r.applyDeletes(ctx, holders)
-		if err == nil && len(doubted) > 0 {
-			err = r.markAbsent(ctx, at, holders, doubted)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// applyDeletes searches the block once for each delete of one shard's holders. It returns the rows that this leaves in doubt.
-func (r *repeat) applyDeletes(ctx context.Context, holders []*Holder) (doubted map[int]bool, _ error) {
-	done, doubted := map[logtypes.Position]bool{}, map[int]bool{}
-	// These have the last delete that matches each row, and the last that may, by the row's arrival.
-	surely, possibly := map[uint32]logtypes.Position{}, map[uint32]logtypes.Position{}
-	readTimes := sync.OnceValues(r.block.times)
-	for _, holder := range holders {
-		for _, d := range holder.since.Deletes {
-			if done[d.Position] {
-				continue
-			}
-			done[d.Position] = true
-			rows, isTimed, err := r.rowsTakenBy(ctx, d)
-			if err != nil {
-				return nil, err
-			}
-			times, err := readTimes()
-			if err != nil {
-				return nil, err
-			}
-			for _, row := range rows {
-				last := surely
-				if isTimed && slices.Contains(r.block.Arrivals, times.Int(int(row))) {
-					last = possibly
-				}
-				last[row] = max(last[row], d.Position)
-			}
-		}
-		for _, row := range r.rowsOf[holder] {
-			if holder.since.MatchesAll || surely[uint32(row)] > holder.Position {
-				r.fates[row] = Removed
-			} else if holder.since.Erased || possibly[uint32(row)] > holder.Position {
-				doubted[row] = true
-			}
-		}
-	}
-	return doubted, nil
-}
-
-func (r *repeat) rowsTakenBy(ctx context.Context, d shard.Predicate) (rows []uint32, isTimed bool, _ error) {
-	var s screen
-	err := r.Planning(ctx, r.id.Tenant, func() (err error) {
-		if err := s.add(d); err != nil {
-			return err
-		}
-		rows, err = s.matches(ctx, r.block)
-		return err
+	home, err := f.askForgotten(ctx, f.id, f.Layout.Home(f.id))
+	isUnexplained := slices.ContainsFunc(rows, func(r *repeatedRow) bool {
+		return r.holder == nil && f.WasSaved || r.holder != nil && r.removal == notRemoved
 	})
-	return rows, len(s.timed) > 0, err
+	if err != nil || home.LastArrival == 0 && !isUnexplained {
+		return err
+	}
+	search := markSearch{arrivals: forgottenArrivals(home)}
+	if isUnexplained { // That batch may have left them to one that was a whole window older.
+		search.arrivals = shard.TimeRange{First: int64(home.Horizon.Add(-f.KeyWindow - 2*arrivalSlack)), Last: shard.AllTimes.Last}
+	}
+	for _, row := range rows {
+		search.timeless = append(search.timeless, row.id)
+	}
+	return f.settleByMarks(ctx, &search, rows)
 }
 
-// markAbsent calls doubted rows Removed, unless their holders' shard has as many such rows as the repeat has events there.
-func (r *repeat) markAbsent(ctx context.Context, at logtypes.Shard, holders []*Holder, doubted map[int]bool) error {
-	prints, err := r.prints()
-	if err != nil {
-		return err
-	}
-	wanted, owed, seen := map[int]fingerprint{}, map[fingerprint]int{}, map[shard.EventID]bool{}
-	for _, holder := range holders {
-		for _, row := range r.rowsOf[holder] {
-			p, e := r.asSaved(prints[row], holder.arrival), r.events[row]
-			if !seen[e] && r.fates[row] != Removed {
-				owed[p]++
-			}
-			seen[e] = e != shard.EventID{}
-			if doubted[row] && (p.time == anyTime || r.fates[row] != Kept) { // an equal row would prove nothing
-				r.fates[row] = Removed
-			} else if doubted[row] {
-				wanted[row] = p
-			}
-		}
-	}
-	if len(wanted) == 0 {
+// findByValues looks for the rows that may have been saved without a mark of their own.
+func (f *fateFinder) findByValues(ctx context.Context) error {
+	rows := f.openRows(func(r *repeatedRow) bool {
+		mayBeUnmarked := !r.hasID() || r.isUnmarked() || r.mayBeThinned || r.holder == nil && f.Own != nil
+		return mayBeUnmarked && r.removal != surelyRemoved && (r.time != anyArrival || f.Own != nil)
+	})
+	if len(rows) == 0 {
 		return nil
 	}
-	found, err := r.lookUp(ctx, r.id, wanted, at)
+	prints, err := fingerprints(f.opened)
 	if err != nil {
 		return err
 	}
-	for row, p := range wanted {
-		if found.counts[p] < owed[p] {
-			r.fates[row] = Removed
+	sought, marks := make([]fingerprint, len(rows)), []block.Mark(nil)
+	for i, row := range rows {
+		sought[i] = fingerprint{row.time, prints[row.number].values}
+		if !row.hasID() {
+			marks = f.Marks
+		}
+	}
+	var arrivals shard.TimeRange
+	if f.Own != nil { // A handover starts a receipt's window anew.
+		arrivals = shard.TimeRange{First: int64(f.Own.Kept.Add(-f.KeyWindow - arrivalSlack)), Last: int64(f.Own.Kept.Add(arrivalSlack))}
+	}
+	found, err := f.lookForValues(ctx, f.id, sought, marks, arrivals)
+	if err != nil {
+		return err
+	}
+	owed := f.countEqualRows(prints)
+	for i, row := range rows {
+		count := found.counts[sought[i]]
+		equal := count.unmarked
+		if !row.hasID() && (found.metMark || row.isTimeless) { // Any timeless event with these values would prove nothing.
+			equal = count.marked
+		}
+		if equal >= owed[equalRowsKey{sought[i], row.hasID()}] {
+			row.settle(Kept)
+		} else if equal > 0 || row.hasID() && row.time == anyArrival && !f.WritesMarks() { // Nothing tells whether it is this one that is gone.
+			row.settle(Removed)
 		}
 	}
 	return nil
 }
 
-// markLost is for a replay period. An Untraced event is Lost if no row equals it, and no delete can have taken it.
-func (r *repeat) markLost(ctx context.Context) error {
-	if !slices.Contains(r.fates, Untraced) {
+type equalRowsKey struct {
+	fingerprint
+	hasID bool
+}
+
+// countEqualRows counts, for each fingerprint, the repeat's events that a lookup by values would find if none were gone.
+func (f *fateFinder) countEqualRows(prints []fingerprint) map[equalRowsKey]int {
+	owed, seen := map[equalRowsKey]int{}, map[shard.EventID]bool{}
+	for _, row := range f.rows {
+		if !seen[row.id] && (row.isOpen || row.fate == Kept && (!row.hasID() || row.isUnmarked())) {
+			owed[equalRowsKey{fingerprint{row.time, prints[row.number].values}, row.hasID()}]++
+		}
+		seen[row.id] = row.hasID()
+	}
+	return owed
+}
+
+// screenUnsaved keeps a replay from bringing back an event that a rollback took, if a delete would have taken it since.
+func (f *fateFinder) screenUnsaved(ctx context.Context) error {
+	if !slices.ContainsFunc(f.rows, func(r repeatedRow) bool { return r.fate == Unsaved }) {
 		return nil
 	}
-	if guard, err := r.GuardOf(ctx, r.id); err != nil || !guard.Active {
+	if guard, err := f.GuardOf(ctx, f.id); err != nil || !guard.Active {
 		return err
 	}
-	deletes, err := r.readScreen(ctx, r.id)
-	if err != nil || deletes.matchesAll || len(deletes.guarded) == 0 {
+	deletes, err := f.readScreen(ctx, f.id)
+	if err != nil || deletes.matchesAll { // Such a dataset takes no batch until the period ends.
 		return err
 	}
-	prints, err := r.prints()
-	if err != nil {
-		return err
-	}
-	wanted := map[int]fingerprint{}
-	for row, fate := range r.fates {
-		if fate == Untraced {
-			wanted[row] = r.asSaved(prints[row], 0)
-		}
-	}
-	err = r.Planning(ctx, r.id.Tenant, func() error {
-		rows, err := deletes.matches(ctx, r.block)
+	return f.Planning(ctx, f.id.Tenant, func() error {
+		rows, err := deletes.matches(ctx, f.Block)
 		for _, row := range rows {
-			delete(wanted, int(row))
+			if f.rows[row].fate == Unsaved {
+				f.rows[row].fate = Removed
+			}
 		}
 		return err
 	})
-	if err != nil || len(wanted) == 0 {
-		return err
-	}
-	s, err := r.Metadata(ctx, r.id)
-	if err != nil {
-		return err
-	}
-	found, err := r.lookUp(ctx, r.id, wanted, r.Layout.ReadSet(r.id, max(s.Span, 1))...)
-	if err != nil || found.isPartial {
-		return err
-	}
-	holders, _, err := r.traceEvents(ctx, r.id, r.events) // another resend may have saved them meanwhile
-	for row, p := range wanted {
-		if holder := holders[r.events[row]]; holder != nil && !holder.mayLack {
-			r.fates[row] = Kept
-		} else if found.counts[p] == 0 {
-			r.fates[row] = Lost
-		}
-	}
-	return err
 }

@@ -3,256 +3,234 @@ package writer
 import (
 	"context"
 	"errors"
-	"hash/maphash"
-	"math"
 	"slices"
-	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
-	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
-// This file looks for a repeat's events in a dataset's blocks, where receipts and conditions can't tell their fates.
+// A lookup reads a dataset's blocks to learn whether some events are saved. This file has what the two kinds
+// share: lookup_marks.go looks for marks, and lookup_values.go for equal rows. A lookup that can't finish fails.
 
 const (
-	// A lookup gives up after lookupBlocks, the times of lookupTimes rows, or the values of lookupRows more than it wants.
-	lookupBlocks, lookupTimes, lookupRows = 1 << 10, 1 << 26, 1 << 20
-	smallBlockBytes                       = 1 << 20
-	// A tenant's searches of blocks take turns if they decode over fewRows more than they want.
-	fewRows = 1 << 12
-	// pickedBytes is about how much of a block is decoded at once.
+	// smallBlockBytes is the size up to which a block is read at once, and not part by part.
+	smallBlockBytes = 64 << 10
+	// blocksAtOnce is how many blocks one lookup reads at a time.
+	blocksAtOnce = 8
+	// A tenant's lookups take turns to decode more than fewRows of a block. Side by side, each would hold that memory.
+	fewRows = 1 << 16
+	// pickedBytes is about how much of a block's rows is decoded at once.
 	pickedBytes = 8 << 20
-	// anyTime stands for an arrival that is not known.
-	anyTime = math.MinInt64
 )
 
-// A fingerprint is an event's time and a hash of its values. Blocks have no more of it: a document's id is not stored.
-type fingerprint struct {
-	time   int64
-	values uint64
+// errCannotCheck is the answer to a batch whose lookup has failed.
+func errCannotCheck(cause error) error {
+	return apierr.New(apierr.Unavailable, "some of the events may be saved already, and the cluster can't check that at present: send them again: %v", cause)
 }
 
-var fingerprintSeed = maphash.MakeSeed()
+// A storedBlock is a block as its shard listed it at a position.
+type storedBlock struct {
+	*shard.Block
+	in       *shard.Dataset
+	shard    logtypes.Shard
+	position logtypes.Position
+}
 
-func fingerprints(data []byte) ([]fingerprint, error) {
-	b, err := block.Open(data)
+func (b storedBlock) times() shard.TimeRange {
+	return shard.TimeRange{First: int64(b.MinTime), Last: int64(b.MaxTime)}
+}
+
+// A blockSearch is one kind of lookup.
+type blockSearch interface {
+	// times covers all that is sought.
+	times() shard.TimeRange
+	// isDone reports whether no further block could change the result.
+	isDone() bool
+	// plan returns the work that a block needs, or nil. Several blocks' work may run at once.
+	plan(storedBlock) func(context.Context) error
+}
+
+// searchBlocks runs a search over all of a dataset's shards, beginning with the likely ones and with the latest blocks.
+// A shard or a block that can't be read does no harm if the search is done without it.
+func (c *Client) searchBlocks(ctx context.Context, id shard.DatasetID, search blockSearch, likely ...logtypes.Shard) error {
+	home, err := c.Metadata(ctx, id)
 	if err != nil {
-		return nil, err
+		return errCannotCheck(err)
 	}
-	prints := make([]fingerprint, b.Rows)
-	for i := range b.NumColumns() {
-		column, err := b.Column(i)
+	others := slices.Clone(c.Layout.ReadSet(id, max(home.Span, 1)))
+	first := slices.DeleteFunc(slices.Clone(others), func(s logtypes.Shard) bool { return !slices.Contains(likely, s) })
+	others = slices.DeleteFunc(others, func(s logtypes.Shard) bool { return slices.Contains(likely, s) })
+	var failure error
+	for _, shards := range [...][]logtypes.Shard{first, others} {
+		if search.isDone() {
+			break
+		}
+		blocks, err := c.listBlocks(ctx, id, home.Settings, shards, search.times())
+		var reads errgroup.Group
+		reads.SetLimit(blocksAtOnce)
+		for _, b := range blocks {
+			if work := search.plan(b); work != nil {
+				reads.Go(func() error { return work(ctx) })
+			}
+		}
+		failure = errors.Join(failure, err, reads.Wait())
+	}
+	if failure != nil && !search.isDone() {
+		return errCannotCheck(failure)
+	}
+	return nil
+}
+
+// listBlocks returns those of some shards' blocks that meet a range of times. With an error, it has the other shards'.
+func (c *Client) listBlocks(ctx context.Context, id shard.DatasetID, home shard.Settings, shards []logtypes.Shard, times shard.TimeRange) ([]storedBlock, error) {
+	lists := make([][]storedBlock, len(shards))
+	err := ForEach(shards, func(i int, at logtypes.Shard) error {
+		q := shard.AskBlocks{Dataset: id, First: times.First, Last: times.Last}
+		position, err := shard.Ask(ctx, c.Log, at, &q)
+		if err != nil || q.Found.Settings.Generation < home.Generation { // A replacement has taken these, and the shard has yet to hear.
+			return err
+		}
+		for _, b := range slices.Backward(q.Found.Blocks) {
+			lists[i] = append(lists[i], storedBlock{b, &q.Found, at, position})
+		}
+		return nil
+	})
+	return slices.Concat(lists...), err
+}
+
+// An openBlock is a storedBlock whose header has been read.
+type openBlock struct {
+	storedBlock
+	header *block.Header
+	get    block.Get
+}
+
+func (c *Client) openBlock(ctx context.Context, b storedBlock) (*openBlock, error) {
+	get := func(offset, length int64) ([]byte, error) {
+		return c.Blobs.Get(ctx, b.Blob.Name(b.shard), offset, length)
+	}
+	if b.Bytes > smallBlockBytes {
+		data, err := get(0, int64(b.HeaderBytes))
 		if err != nil {
 			return nil, err
 		}
-		name, rows := b.Info(i).Name, make([]uint32, column.Count)
-		for v := range rows {
-			rows[v] = uint32(v)
-		}
-		if column.Present != nil {
-			column.Present.RowsOf(rows)
-		}
-		for v, row := range rows {
-			if i == block.TimeColumn {
-				prints[row].time = column.Int(v)
-			} else {
-				prints[row].values += maphash.Comparable(fingerprintSeed, [2]any{name, column.Value(v)})
-			}
-		}
+		header, err := block.ReadHeader(data)
+		return &openBlock{b, header, get}, err
 	}
-	return prints, nil
+	data, err := get(0, int64(b.Bytes))
+	if err != nil {
+		return nil, err
+	}
+	whole, err := block.Open(data)
+	if err != nil {
+		return nil, err
+	}
+	return &openBlock{b, whole.Header, whole.Get}, nil
 }
 
-// A lookup counts the rows that have some fingerprints, and that no delete hides.
-type lookup struct {
-	*Client
-	id     shard.DatasetID
-	counts map[fingerprint]int
-	times  []int64 // ascending
-	// isPartial is set if it gave up, or met a block that is lost. The counts may then be too low.
-	isPartial           bool
-	timesLeft, rowsLeft int
+// awaitTurn must precede the decoding of so many rows. Call done after it.
+func (c *Client) awaitTurn(ctx context.Context, tenant shard.TenantID, rows int) (done func(), err error) {
+	if rows <= fewRows {
+		return func() {}, nil
+	}
+	turn := c.account(tenant).lookingUp
+	select {
+	case turn <- struct{}{}:
+		return func() { <-turn }, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
 }
 
-// lookUp looks in some shards for at least one fingerprint. It gives up if it is crowded out, or after
-// half of the caller's time: a retry would only do the same work again.
-func (c *Client) lookUp(ctx context.Context, id shard.DatasetID, wanted map[int]fingerprint, shards ...logtypes.Shard) (*lookup, error) {
-	l := &lookup{Client: c, id: id, counts: map[fingerprint]int{}, timesLeft: lookupTimes, rowsLeft: lookupRows + len(wanted)}
-	for _, p := range wanted {
-		l.counts[p], l.times = 0, append(l.times, p.time)
-	}
-	slices.Sort(l.times)
-	limited := ctx
-	if deadline, ok := ctx.Deadline(); ok {
-		var cancel context.CancelFunc
-		limited, cancel = context.WithTimeout(ctx, time.Until(deadline)/2)
-		defer cancel()
-	}
-	err := l.run(limited, shards)
-	if err != nil && ctx.Err() == nil && (limited.Err() != nil || errors.Is(err, context.DeadlineExceeded) || apierr.Is(err, apierr.OverLimit)) {
-		l.isPartial, err = true, nil
-	}
-	return l, err
+// A presence is what a lookup has found of an event. Of several rows, the greatest counts.
+type presence uint8
+
+const (
+	// absent also stands for a row that has expired, or that was deleted more than a key window ago.
+	absent presence = iota
+	justDeleted
+	visible
+)
+
+// mayHideRows reports whether a delete or an expiry has yet to be applied to the block.
+func (b storedBlock) mayHideRows() bool {
+	return len(b.in.DeletesFor(b.Block)) > 0 || b.in.ExpiredIn(b.Block)
 }
 
-func (l *lookup) run(ctx context.Context, shards []logtypes.Shard) error {
-	for _, at := range shards {
-		d, err := l.blocksIn(ctx, at)
+// eachPicked reads some ascending rows of a block, a part at a time. visit gets the part's
+// rows, a block of just those, and the presence of each.
+func (c *Client) eachPicked(ctx context.Context, tenant shard.TenantID, b *openBlock, rows []uint32, visit func([]uint32, *block.Block, []presence) error) error {
+	columns, rowBytes := make([]int, b.header.NumColumns()), b.header.TextBytes
+	for i := range columns {
+		columns[i], rowBytes = i, rowBytes+16*int64(b.header.Info(i).Count)
+	}
+	rowBytes /= int64(b.header.Rows)
+	for rows := range slices.Chunk(rows, int(pickedBytes/rowBytes)+1) {
+		picker, err := b.header.NewPicker(rows, columns)
 		if err != nil {
 			return err
 		}
-		for _, b := range slices.Backward(d.Blocks) {
-			err := l.search(ctx, at, b, d.DeletesFor(b))
-			if errors.Is(err, blob.ErrNotFound) || errors.Is(err, blob.ErrDamaged) || errors.Is(err, block.ErrDamaged) {
-				if now, failure := l.blocksIn(ctx, at); failure == nil && now.Block(b.ID) != nil { // no retry would read it
-					l.isPartial, err = true, nil
-				}
-			}
+		if err := ForEach(columns, func(_, i int) error { return picker.Fetch(i, b.get) }); err != nil {
+			return err
+		}
+		err = c.Planning(ctx, tenant, func() error {
+			picked, err := picker.Block()
 			if err != nil {
 				return err
 			}
-		}
-	}
-	return nil
-}
-
-func (l *lookup) blocksIn(ctx context.Context, at logtypes.Shard) (*shard.Dataset, error) {
-	q := shard.AskBlocks{Dataset: l.id, First: l.times[0], Last: l.times[len(l.times)-1]}
-	if q.First == anyTime {
-		q.Last = math.MaxInt64
-	}
-	_, err := shard.Ask(ctx, l.Log, at, &q)
-	return &q.Found, err
-}
-
-func (l *lookup) wantsBetween(first, last int64) bool {
-	i, _ := slices.BinarySearch(l.times, first)
-	return l.times[0] == anyTime || i < len(l.times) && l.times[i] <= last
-}
-
-// spend reports whether that much was left.
-func (l *lookup) spend(left *int, n int) bool {
-	if n > *left {
-		l.isPartial, l.timesLeft = true, 0
-		return false
-	}
-	*left -= n
-	return true
-}
-
-// search reads a block's times, and then only the pages of the rows that have a wanted one.
-func (l *lookup) search(ctx context.Context, at logtypes.Shard, b *shard.Block, pending []shard.Predicate) error {
-	if !l.wantsBetween(int64(b.MinTime), int64(b.MaxTime)) || !l.spend(&l.timesLeft, max(int(b.Rows), lookupTimes/lookupBlocks)) {
-		return nil
-	}
-	get, err := l.reader(ctx, at, b)
-	if err != nil {
-		return err
-	}
-	header, rows, err := l.candidates(b, get)
-	if err != nil || !l.spend(&l.rowsLeft, len(rows)) {
-		return err
-	}
-	if len(rows) > len(l.times)+fewRows { // Side by side, each would hold its memory, and none might end in time.
-		turn := l.account(l.id.Tenant).lookingUp
-		select {
-		case turn <- struct{}{}:
-			defer func() { <-turn }()
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
-	columns, rowBytes := make([]int, header.NumColumns()), header.TextBytes
-	for i := range columns {
-		columns[i], rowBytes = i, rowBytes+16*int64(header.Info(i).Count)
-	}
-	rowBytes /= int64(header.Rows)
-	for rows := range slices.Chunk(rows, int(pickedBytes/rowBytes)+1) {
-		picker, err := header.NewPicker(rows, columns)
+			presences, err := c.presencesIn(ctx, picked, b.storedBlock)
+			if err != nil {
+				return err
+			}
+			return visit(rows, picked, presences)
+		})
 		if err != nil {
 			return err
 		}
-		if err := ForEach(columns, func(_, i int) error { return picker.Fetch(i, get) }); err != nil {
-			return err
-		}
-		if err := l.Planning(ctx, l.id.Tenant, func() error { return l.count(ctx, picker, b, pending) }); err != nil {
-			return err
-		}
 	}
 	return nil
 }
 
-// reader gets a small block at once, and not column by column.
-func (l *lookup) reader(ctx context.Context, at logtypes.Shard, b *shard.Block) (block.Get, error) {
-	get := func(offset, length int64) ([]byte, error) { return l.Blobs.Get(ctx, b.Blob.Name(at), offset, length) }
-	if b.Bytes > smallBlockBytes {
-		return get, nil
-	}
-	data, err := get(0, int64(b.Bytes))
-	if err == nil {
-		_, err = block.Open(data)
-	}
-	return func(offset, length int64) ([]byte, error) { return data[offset:][:length], nil }, err
-}
-
-func (l *lookup) candidates(b *shard.Block, get block.Get) (_ *block.Header, rows []uint32, _ error) {
-	data, err := get(0, int64(b.HeaderBytes))
-	if err != nil {
-		return nil, nil, err
-	}
-	header, err := block.ReadHeader(data)
-	if err != nil {
-		return nil, nil, err
-	}
-	info := header.Info(block.TimeColumn)
-	data, err = get(info.Offset, info.Length)
-	if err != nil {
-		return nil, nil, err
-	}
-	times, err := header.Decode(block.TimeColumn, data)
-	if err != nil {
-		return nil, nil, err
-	}
-	for row := range header.Rows {
-		if t := times.Int(row); l.wantsBetween(t, t) {
-			rows = append(rows, uint32(row))
+// presencesIn applies a stored block's deletes and expiry to the rows that were picked from it.
+func (c *Client) presencesIn(ctx context.Context, picked *block.Block, from storedBlock) ([]presence, error) {
+	var recent, old screen
+	windowStart := c.LogTime().Add(-c.KeyWindow)
+	for _, d := range from.in.DeletesFor(from.Block) {
+		deletes := &recent
+		if d.Time < windowStart {
+			deletes = &old
 		}
-	}
-	return header, rows, nil
-}
-
-func (l *lookup) count(ctx context.Context, picker *block.Picker, from *shard.Block, pending []shard.Predicate) error {
-	picked, err := picker.Block()
-	if err != nil {
-		return err
-	}
-	var deletes screen
-	for _, d := range pending {
-		if d.Spares(from) {
+		if d.Spares(from.Block) {
 			continue
 		}
 		if err := deletes.add(d); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	hidden, err := deletes.matches(ctx, &Block{Bytes: picked.Data()})
-	if err != nil {
-		return err
-	}
-	slices.Sort(hidden)
-	prints, err := fingerprints(picked.Data())
-	for row, p := range prints {
-		if _, isHidden := slices.BinarySearch(hidden, uint32(row)); isHidden {
-			continue
+	presences := slices.Repeat([]presence{visible}, picked.Rows)
+	for p, deletes := range [...]*screen{absent: &old, justDeleted: &recent} {
+		hidden, err := deletes.matches(ctx, &Block{Bytes: picked.Data()})
+		if err != nil {
+			return nil, err
 		}
-		for _, p := range [...]fingerprint{p, {anyTime, p.values}} {
-			if _, wanted := l.counts[p]; wanted {
-				l.counts[p]++
+		for _, row := range hidden {
+			presences[row] = min(presences[row], presence(p))
+		}
+	}
+	if from.in.ExpiredIn(from.Block) {
+		times, err := picked.Column(block.TimeColumn)
+		if err != nil {
+			return nil, err
+		}
+		for row := range presences {
+			if times.Int(row) < int64(from.in.Expiry.Before) {
+				presences[row] = absent
 			}
 		}
 	}
-	return err
+	return presences, nil
 }

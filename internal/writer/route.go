@@ -42,6 +42,8 @@ type knowledge struct {
 	// earlier is what HasEarlierReceipts last found.
 	earlier   atomic.Pointer[earlierReceipts]
 	claimRoom atomic.Pointer[seenRoom]
+	// forgotten has a *shard.AskForgotten by shard, and fences a sentFence.
+	forgotten, fences sync.Map
 
 	mu      sync.Mutex
 	numbers map[string]int // of field names
@@ -239,9 +241,9 @@ func (c *Client) route(ctx context.Context, id shard.DatasetID, k *knowledge) (s
 func (c *Client) askRoute(ctx context.Context, id shard.DatasetID, k *knowledge) (shard.Route, error) {
 	s, err := c.Metadata(ctx, id)
 	if err == nil && !s.Exists {
-		cl := &claim{dataset: id.Name, creates: true, span: 1}
-		defer cl.end()
-		err = c.admit(ctx, id.Tenant, cl)
+		added := &addition{dataset: id.Name, creates: true, span: 1}
+		defer added.end()
+		err = c.admit(ctx, id.Tenant, added)
 	}
 	if err == nil && !s.Exists {
 		err = c.Enlist(ctx, id)

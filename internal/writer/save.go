@@ -9,6 +9,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
@@ -29,6 +30,8 @@ type Block struct {
 	Batches []shard.Batch
 	// Claims, unless it is nil, has those of each batch.
 	Claims []*Claims
+	// Marks is nil unless its rows have any. It has each batch's mark, which its rows without an id have.
+	Marks []block.Mark
 	// Epoch is the one that all of their requests named, or zero.
 	Epoch shard.Epoch
 	// Arrivals are the times that its events got if they gave none. In an earlier try they got others.
@@ -80,12 +83,15 @@ func (c *Client) Save(ctx context.Context, id shard.DatasetID, to logtypes.Shard
 		}
 		record.Fields, record.FieldsSince = k.unlisted(to, b.Fields)
 		if !admitted && (len(record.Fields) > 0 || record.FieldsSince == 0) {
-			cl, err := c.admitFields(ctx, id, to, b.Fields)
-			defer cl.end()
+			added, err := c.admitFields(ctx, id, to, b.Fields)
+			defer added.end()
 			if err != nil {
 				return Saved{}, err
 			}
 			admitted = true
+		}
+		if conflicts, err := c.lookForBatches(ctx, id, to, &b, &record); err != nil || conflicts != nil {
+			return Saved{Conflicts: conflicts}, err
 		}
 		record.Block.Blob, err = c.NewBlock(ctx, id, to, 0)
 		if err != nil {
@@ -104,7 +110,7 @@ func (c *Client) Save(ctx context.Context, id shard.DatasetID, to logtypes.Shard
 				return Saved{}, err
 			}
 		}
-		if conflicts, err := c.claim(ctx, id, to, record.Block.Blob, &b); err != nil || conflicts != nil {
+		if conflicts, err := c.claimEvents(ctx, id, to, &b, &record); err != nil || conflicts != nil {
 			c.abandon(ctx, to, record.Block.Blob, &b)
 			return Saved{Conflicts: conflicts}, err
 		}
@@ -122,11 +128,16 @@ func (c *Client) Save(ctx context.Context, id shard.DatasetID, to logtypes.Shard
 			k.noteListed(to, record.Fields, result.FieldsSince)
 			return Saved{Position: result.Position}, nil
 		case shard.KeyConflict:
-			return Saved{Conflicts: result.Conflicts}, nil
+			if result.Conflicts[0].Clash != shard.Forgotten {
+				return Saved{Conflicts: result.Conflicts}, nil
+			}
+			if _, err := c.askForgotten(ctx, id, to); err != nil {
+				return Saved{}, err
+			}
 		case shard.WrongShard:
 			k.route.Store(nil)
 			return Saved{}, nil
-		case shard.Stale: // a rival for its events has stopped it
+		case shard.Stale: // a rival for its events, a fence or a rollback has stopped it
 			return Saved{}, nil
 		case shard.Busy:
 			if b.replaces != nil { // a drop is under way, or its fence is not whole

@@ -20,35 +20,35 @@ type spreading struct {
 	survey  *survey
 }
 
-// noteSpreading follows a claim that was admitted, with the account locked.
-func (a *account) noteSpreading(cl *claim, limits quota.Limits) {
-	set, old := a.fields[cl.dataset], a.spreading.Load()
+// noteSpreading follows an addition that was admitted, with the account locked.
+func (a *account) noteSpreading(adding *addition, limits quota.Limits) {
+	set, old := a.fields[adding.dataset], a.spreading.Load()
 	switch {
-	case cl.creates:
+	case adding.creates:
 		a.spreading.Store(nil)
-	case set == nil || a.survey.spans[cl.dataset] < WideShards:
+	case set == nil || a.survey.spans[adding.dataset] < WideShards:
 	case old == nil || old.survey != a.survey || old.limits != limits:
-		a.spreading.Store(&spreading{cl.dataset, maps.Clone(set.names), limits, a.survey})
+		a.spreading.Store(&spreading{adding.dataset, maps.Clone(set.names), limits, a.survey})
 	}
 }
 
-// admitIfSpreading admits a claim that has only known names, and leaves half of each limit on their bytes.
-func (c *Client) admitIfSpreading(a *account, cl *claim, limits quota.Limits) bool {
+// admitIfSpreading admits an addition that has only known names, and leaves half of each limit on their bytes.
+func (c *Client) admitIfSpreading(a *account, adding *addition, limits quota.Limits) bool {
 	s := a.spreading.Load()
-	if s == nil || s.dataset != cl.dataset || s.limits != limits || cl.creates || cl.span > 1 {
+	if s == nil || s.dataset != adding.dataset || s.limits != limits || adding.creates || adding.span > 1 {
 		return false
 	}
 	lasts := surveyLasts
-	if len(a.lock) > 0 { // another claim may be renewing it
+	if len(a.lock) > 0 { // another addition may be renewing it
 		lasts *= 2
 	}
 	half := limits.Get(quota.FieldBytes) / 2
 	isNew := func(f shard.FieldHash) bool { return !s.names[f] }
-	if time.Since(s.survey.began.time) > lasts || cl.shardBytes+cl.fieldBytes > half || slices.ContainsFunc(cl.fields, isNew) {
+	if time.Since(s.survey.began.time) > lasts || adding.shardBytes+adding.fieldBytes > half || slices.ContainsFunc(adding.fields, isNew) {
 		return false
 	}
-	if (s.survey.fieldBytes+a.addedByOthers(quota.FieldBytes, &s.survey.heard)+unseenNodes*a.spreadBytes.Add(cl.fieldBytes))/c.fieldLimitFactor() > half {
-		a.spreadBytes.Add(-cl.fieldBytes)
+	if (s.survey.fieldBytes+a.addedByOthers(quota.FieldBytes, &s.survey.heard)+unseenNodes*a.spreadBytes.Add(adding.fieldBytes))/c.fieldLimitFactor() > half {
+		a.spreadBytes.Add(-adding.fieldBytes)
 		return false
 	}
 	return true

@@ -166,7 +166,7 @@ func (c *Client) ReserveRoom(ctx context.Context, ids []shard.DatasetID, key sha
 	if err != nil {
 		return nil, err
 	}
-	creations := make([]claim, len(ids))
+	creations := make([]addition, len(ids))
 	end = func() {
 		endVolume()
 		for i := range creations {
@@ -176,7 +176,7 @@ func (c *Client) ReserveRoom(ctx context.Context, ids []shard.DatasetID, key sha
 	err = ForEach(ids, func(i int, id shard.DatasetID) error {
 		s, err := c.Metadata(ctx, id)
 		if err == nil && !s.Exists {
-			creations[i] = claim{dataset: id.Name, creates: true, span: 1}
+			creations[i] = addition{dataset: id.Name, creates: true, span: 1}
 			err = c.admit(ctx, id.Tenant, &creations[i])
 		}
 		if err != nil {

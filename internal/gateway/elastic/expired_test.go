@@ -61,7 +61,7 @@ func TestAClaimBehindAMisdatedOneIsNotTakenForALostBlock(t *testing.T) {
 		f.serve(50 * time.Minute)
 		f.wantDoubted(node, documents(1, 2))
 		f.serve(30 * time.Minute)
-		f.wantDoubted(node, documents(1, 2), 1)
+		f.wantDoubted(node, documents(1, 2))
 		f.wantOnce([]int{1, 2})
 	})
 }
@@ -75,9 +75,9 @@ func TestTheClaimOfAnotherResendIsNotTakenForALostBlock(t *testing.T) {
 		f.serve(40 * time.Minute)
 		f.wantDoubted(node, documents(1, 3))
 		f.serve(18 * time.Minute)
-		f.wantDoubted(node, documents(1), 1)
+		f.wantDoubted(node, documents(1))
 		f.serve(20 * time.Minute)
-		f.wantDoubted(node, documents(1, 3), 1)
+		f.wantDoubted(node, documents(1, 3))
 		f.wantOnce([]int{1, 2, 3})
 	})
 }
@@ -143,5 +143,5 @@ func TestTheClaimOfALateResendIsNotTakenForALostBlock(t *testing.T) {
 			}
 		}
 	})
-	expectNone(t, "OPR1", "%v are saved again", twice)
+	wantNone(t, "%v are saved again", twice)
 }

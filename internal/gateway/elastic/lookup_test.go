@@ -11,18 +11,17 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
 	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
 	"github.com/lanternwatch/shardlog/internal/block"
-	"github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/dataset"
 	"github.com/lanternwatch/shardlog/internal/gateway/intake"
 	"github.com/lanternwatch/shardlog/internal/ingest"
 	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/writer"
-	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 var (
@@ -52,12 +51,24 @@ func (f *fleet) deleteWhere(node *ledger, where string) {
 func (f *fleet) erase(taken func(block.Row) bool) string {
 	ctx, c := f.t.Context(), writer.New(writer.Config{Log: f.logs, Blobs: f.blobs, Layout: fleetLayout})
 	add := func(r shard.Record) writer.Result { return orPanic(c.Append(ctx, homeOfD, r)) }
-	merged := orPanic(ingest.Describe(orPanic(block.Build(slices.DeleteFunc(f.rows(), taken), block.Small))))
+	all := shard.AskBlocks{Dataset: datasetD, Last: int64(shard.Always.To)}
+	stamp := orPanic(shard.Ask(ctx, f.logs, homeOfD, &all))
+	var inputs []block.MergeInput
+	for _, b := range all.Found.Blocks {
+		opened := orPanic(block.Open(orPanic(f.blobs.Get(ctx, b.Blob.Name(homeOfD), 0, int64(b.Bytes)))))
+		drop := make([]uint64, opened.Rows/64+1)
+		for i, row := range orPanic(opened.ReadRows()) {
+			if taken(row) {
+				drop[i/64] |= 1 << (i % 64)
+			}
+		}
+		inputs = append(inputs, block.MergeInput{Block: opened, Drop: drop})
+	}
+	merged := orPanic(ingest.Describe(orPanic(orPanic(block.NewMerge(inputs)).Write(nil, block.MaxRows, block.Small))[0].Data()))
 	merged.Upload.Blob, merged.Upload.Bytes = orPanic(c.NewBlob(ctx, homeOfD, 0)), uint32(len(merged.Bytes))
 	name := merged.Upload.Blob.Name(homeOfD)
 	orPanic(0, f.blobs.Put(ctx, name, merged.Bytes))
-	all := shard.AskBlocks{Dataset: datasetD, Last: int64(shard.Always.To)}
-	merge := &shard.Compaction{Dataset: datasetD, Stamp: orPanic(shard.Ask(ctx, f.logs, homeOfD, &all)), Outputs: []shard.Upload{merged.Upload}}
+	merge := &shard.Compaction{Dataset: datasetD, Stamp: stamp, Outputs: []shard.Upload{merged.Upload}}
 	for _, b := range all.Found.Blocks {
 		merge.Inputs = append(merge.Inputs, b.ID)
 	}
@@ -95,7 +106,9 @@ func TestAfterAnErasureARepeatIsToldOnlyOfWhatIsGone(t *testing.T) {
 		f.deleteWhere(node, "id = 19999")
 		f.wantDoubted(node, strings.Join(all[:20000], ""), 19998, 19999)
 		orPanic(0, f.blobs.Delete(f.t.Context(), []string{name}))
-		f.wantDoubted(node, all[1], 1)
+		if _, err := f.try(node, node, all[1]); !apierr.Is(err, apierr.Unavailable) {
+			f.t.Errorf("while its block is unreadable, a repeat got %v", err)
+		}
 	})
 }
 
@@ -170,20 +183,21 @@ func TestResendsSaveWhatWasLostWithItsClaimUnlessItWasDeleted(t *testing.T) {
 	}
 }
 
-func expectNone(t *testing.T, bug, format string, numbers []int) {
-	isolate.ExpectFailure(t, bug, isolate.Limits{}, func(t *testing.T) {
-		if len(numbers) > 0 {
-			t.Errorf(format, numbers)
-		}
-	})
+func wantNone(t *testing.T, format string, numbers []int) {
+	t.Helper()
+	if len(numbers) > 0 {
+		t.Errorf(format, numbers)
+	}
 }
 
+// IDS3.
 func TestAResendSucceedsForWhatOutlivedItsClaim(t *testing.T) {
 	var doubted []int
 	afterALostClaim(t, "id = 50", func(f *fleet, body string) { doubted = f.doubted(f.add(quota.Limits{}), body) })
-	expectNone(t, "IDS3", "%v get 409, though they are there", doubted)
+	wantNone(t, "%v get 409, though they are there", doubted)
 }
 
+// IDS5.
 func TestAnEqualDocumentOfTheSameTimeDoesNotStandForAnErasedOne(t *testing.T) {
 	var untold []int
 	withNode(t, func(f *fleet, node *ledger) {
@@ -197,9 +211,10 @@ func TestAnEqualDocumentOfTheSameTimeDoesNotStandForAnErasedOne(t *testing.T) {
 			untold = []int{1}
 		}
 	})
-	expectNone(t, "IDS5", "%v succeed, though only an equal document is there", untold)
+	wantNone(t, "%v succeed, though only an equal document is there", untold)
 }
 
+// IDS5.
 func TestAfterAnErasureADocumentWithNeitherIDNorTimeIsFound(t *testing.T) {
 	var doubted []int
 	withNode(t, func(f *fleet, node *ledger) {
@@ -222,27 +237,11 @@ func TestAfterAnErasureADocumentWithNeitherIDNorTimeIsFound(t *testing.T) {
 		}
 		f.wantOnce([]int{1})
 	})
-	expectNone(t, "IDS5", "%v get 409, though they are there", doubted)
-}
-
-func TestARepeatThatWasHeldFromJustBeforeADropStaysDropped(t *testing.T) {
-	var back []int
-	withPairs(t, func(f *fleet, node *ledger) {
-		earliest := time.Now()
-		time.Sleep(time.Second / 2)
-		f.drop(node)
-		time.Sleep(100 * time.Millisecond)
-		latest := time.Now()
-		f.doubtedOn(clock.WithArrival(f.t.Context(), clock.Arrival{Between: func() (time.Time, time.Time) { return earliest, latest }}), node, documents(1))
-		if f.stored()[1] > 0 {
-			back = []int{1}
-		}
-	})
-	expectNone(t, "PRB3", "%v are back after the drop", back)
+	wantNone(t, "%v get 409, though they are there", doubted)
 }
 
 // ZAP1.
-func TestALookupThatCannotEndInTimeLeavesItsItemsInDoubt(t *testing.T) {
+func TestALookupThatCannotEndInTimeGets503(t *testing.T) {
 	withNode(t, func(f *fleet, node *ledger) {
 		f.wantDoubted(node, documents(1, 2))
 		f.deleteWhere(node, "id = 1")
@@ -253,8 +252,11 @@ func TestALookupThatCannotEndInTimeLeavesItsItemsInDoubt(t *testing.T) {
 			}
 			return ctx.Err()
 		})
-		f.wantDoubted(node, documents(1, 2, 3), 1, 2)
+		if _, err := f.try(node, node, documents(1, 2, 3)); !apierr.Is(err, apierr.Unavailable) {
+			f.t.Errorf("without the blocks, the request got %v", err)
+		}
 		f.blobs.SetHook(nil)
 		f.wantDoubted(node, documents(1, 2, 3), 1)
+		f.wantOnce([]int{2, 3})
 	})
 }

@@ -1,7 +1,6 @@
 package elastic
 
 import (
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -72,11 +71,10 @@ func resendAfterALoss(t *testing.T, inHome bool) {
 			kept[loser] = before[loser]
 			f.keepOnly(kept)
 			for range 2 {
-				doubted := f.doubted(f.add(quota.Limits{}), body)
-				if len(doubted) > 0 && (!inHome || doubted[0] != 1 || f.stored()[1] != 0) {
+				if doubted := f.doubted(f.add(quota.Limits{}), body); len(doubted) > 0 {
 					t.Errorf("variant %d: %v get 409, and these are stored: %v", variant, doubted, f.stored())
 				}
-				f.wantOnce(slices.DeleteFunc(between(0, 2+i%3), func(n int) bool { return n == 1 && len(doubted) > 0 }))
+				f.wantOnce(between(0, 2+i%3))
 			}
 		})
 	}
@@ -88,7 +86,7 @@ func resendAfterALoss(t *testing.T, inHome bool) {
 // IDS3.
 func TestAResendSavesWhatItHadLeftToALostBlock(t *testing.T) { resendAfterALoss(t, false) }
 
-func TestAResendIsToldOfWhatWasLostWithItsClaim(t *testing.T) { resendAfterALoss(t, true) }
+func TestAResendSavesWhatWasLostWithItsClaim(t *testing.T) { resendAfterALoss(t, true) }
 
 func TestAnExpiredReceiptIsNotTakenForALostBlock(t *testing.T) {
 	simtime.Test(t, func(t *testing.T) {

@@ -109,7 +109,7 @@ func TestTheClaimOfAFailedTryDoesNotOutlastTheNoteThatItWasStopped(t *testing.T)
 		}
 		return true
 	})
-	expectNone(t, "LAT1", "%v succeed, and are absent", untold)
+	wantNone(t, "%v succeed, and are absent", untold)
 }
 
 // LAT3.
@@ -176,7 +176,7 @@ func TestAResendSavesWhatWasLostAfterAnOutageAndMorePartitions(t *testing.T) {
 }
 
 func TestAResendSavesWhatWasLostAfterAnOutageAndPartitionsThatCameAndWent(t *testing.T) {
-	expectNone(t, "LAT2", "%v get 409", resendAfterAnOutage(t, 4, 2))
+	wantNone(t, "%v get 409", resendAfterAnOutage(t, 4, 2))
 }
 
 // The shards that gave their keys away trail, and so does the home, whose claims outlast the takers' receipts.

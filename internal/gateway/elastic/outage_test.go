@@ -17,7 +17,6 @@ import (
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/shard"
-	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // timesAfterOutage returns how often a healthy index has its document once a request has failed so many times, ten minutes apart.
@@ -96,34 +95,32 @@ func TestSavedSlicesCountOnceAfterALaterOneHasFailedForLong(t *testing.T) {
 	})
 }
 
+// PRB1.
 func TestAHealthyIndexCountsOnceAfterAnothersOutageOfOverADay(t *testing.T) {
-	isolate.ExpectFailure(t, "PRB1", isolate.Limits{}, func(t *testing.T) {
-		if times := timesAfterOutage(t, documents(0), 160, newFleet); times != 1 {
-			t.Errorf("the healthy index has its document %d times", times)
-		}
-	})
+	if times := timesAfterOutage(t, timedDocuments(0), 160, newFleet); times != 1 {
+		t.Errorf("the healthy index has its document %d times", times)
+	}
 }
 
+// PRB1.
 func TestAHealthyIndexCountsOnceWhileKeysAreShortOfRoom(t *testing.T) {
 	cramped := func(t *testing.T) *fleet {
 		f, room := newFleet(t), shard.NewLedger(8*shard.KeyBytes)
 		f.logs = logtest.New(func(s logtypes.Shard) log.Machine { return room.NewMachine(fleetLayout, s) })
 		return f
 	}
-	isolate.ExpectFailure(t, "PRB1", isolate.Limits{}, func(t *testing.T) {
-		if times := timesAfterOutage(t, wideItems("d", 0, 1), 20, cramped); times != 1 {
-			t.Errorf("the healthy index has its document %d times", times)
-		}
-	})
+	if times := timesAfterOutage(t, timedLines(0), 20, cramped); times != 1 {
+		t.Errorf("the healthy index has its document %d times", times)
+	}
 }
 
 // checkStandInAfterOutage has a saved request, whose only line for d is a stand-in, fail for two key windows.
-func checkStandInAfterOutage(t *testing.T, others string, nodeBytes int64) {
+func checkStandInAfterOutage(t *testing.T, line, others string, nodeBytes int64) {
 	simtime.Test(t, func(t *testing.T) {
 		f := newFleet(t)
 		node := f.add(quota.Limits{})
 		send := func(to intake.Ingester) error {
-			return f.sendAs(keyedSyslogNGs, intake.New(to, nodeBytes/2, memory.NewCeiling(nodeBytes), nil), plainItems("D", `{"id":0}`, 1)+others)
+			return f.sendAs(keyedSyslogNGs, intake.New(to, nodeBytes/2, memory.NewCeiling(nodeBytes), nil), plainItems("D", line, 1)+others)
 		}
 		orPanic(0, send(node))
 		f.failFor(2*time.Hour, func() error {
@@ -138,11 +135,10 @@ func checkStandInAfterOutage(t *testing.T, others string, nodeBytes int64) {
 
 // THR1.
 func TestAStandInCountsOnceAfterAnotherIndexsLongOutage(t *testing.T) {
-	checkStandInAfterOutage(t, plainItems("e", `{"id":1}`, 1), ampleNodeBytes)
+	checkStandInAfterOutage(t, `{"id":0}`, plainItems("e", `{"id":1}`, 1), ampleNodeBytes)
 }
 
+// THR1.
 func TestASlicesStandInCountsOnceAfterAnotherIndexsLongOutage(t *testing.T) {
-	isolate.ExpectFailure(t, "THR1", isolate.Limits{}, func(t *testing.T) {
-		checkStandInAfterOutage(t, plainItems("e", `{"id":1,"a":"`+strings.Repeat("x", 200<<10)+`"}`, 100), smallNodeBytes)
-	})
+	checkStandInAfterOutage(t, timedSource(0), plainItems("e", `{"id":1,"a":"`+strings.Repeat("x", 200<<10)+`"}`, 100), smallNodeBytes)
 }

@@ -17,7 +17,6 @@ import (
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/shard"
-	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // failFor has a retry fail every ten minutes, while other batches of the dataset d age its keys.
@@ -158,34 +157,32 @@ func TestARepeatKeepsItsKeyWhileAShardThatItsDatasetHasLeftIsSilent(t *testing.T
 	})
 }
 
-func TestIDsDoNotAgeWhileARateRefusesTheirNewBatch(t *testing.T) {
-	isolate.ExpectFailure(t, "HLD2", isolate.Limits{}, func(t *testing.T) {
-		simtime.Test(t, func(t *testing.T) {
-			f := newFleet(t)
-			node := f.add(quota.Limits{quota.EventsPerSecond: 1})
-			f.send(node, documents(between(0, 7000)...))
-			f.failFor(90*time.Minute, func() error {
-				if _, err := f.try(node, node, documents(0, 7000)); apierr.Is(err, apierr.OverLimit) {
-					return err
-				}
-				return nil
-			})
-			time.Sleep(time.Hour)
-			f.send(node, documents(0, 7000))
-			f.wantOnce([]int{0, 7000})
+// HLD2.
+func TestDocumentsCountOnceAfterARateHasRefusedTheirNewBatch(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		node := f.add(quota.Limits{quota.EventsPerSecond: 1})
+		f.send(node, timedDocuments(between(0, 7000)...))
+		f.failFor(90*time.Minute, func() error {
+			if _, err := f.try(node, node, timedDocuments(0, 7000)); apierr.Is(err, apierr.OverLimit) {
+				return err
+			}
+			return nil
 		})
+		time.Sleep(time.Hour)
+		f.send(node, timedDocuments(0, 7000))
+		f.wantOnce([]int{0, 7000})
 	})
 }
 
-func TestIDsDoNotAgeWhileALargerIndexFailsTheirNewRequest(t *testing.T) {
-	isolate.ExpectFailure(t, "HLD2", isolate.Limits{}, func(t *testing.T) {
-		withNode(t, func(f *fleet, node *ledger) {
-			large := strings.ReplaceAll(document("large", fmt.Sprintf(`{"id":1,"pad":%q}`, strings.Repeat("x", 1<<10))), `"d"`, `"e"`)
-			body := documents(0) + strings.Repeat(large, largeBytes>>10+1)
-			f.send(node, documents(0))
-			f.failFor(2*time.Hour, func() error { return f.tryWithoutBlobs(node, body, blob.ErrFull) })
-			f.send(node, body)
-			f.wantOnce([]int{0})
-		})
+// HLD2.
+func TestDocumentsCountOnceAfterALargerIndexHasFailedTheirNewRequest(t *testing.T) {
+	withNode(t, func(f *fleet, node *ledger) {
+		large := strings.ReplaceAll(document("large", fmt.Sprintf(`{"id":1,"pad":%q}`, strings.Repeat("x", 1<<10))), `"d"`, `"e"`)
+		body := timedDocuments(0) + strings.Repeat(large, largeBytes>>10+1)
+		f.send(node, timedDocuments(0))
+		f.failFor(2*time.Hour, func() error { return f.tryWithoutBlobs(node, body, blob.ErrFull) })
+		f.send(node, body)
+		f.wantOnce([]int{0})
 	})
 }

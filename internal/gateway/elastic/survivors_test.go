@@ -64,7 +64,7 @@ func TestDocumentsThatOutliveTheirClaimsCountOnce(t *testing.T) {
 			}
 		})
 	}
-	expectNone(t, "RUN3", "the survivors %v count twice", twice)
+	wantNone(t, "the survivors %v count twice", twice)
 }
 
 // afterEqualDocuments has lost some of 20 requests, each with one document of that source.
@@ -99,7 +99,7 @@ func TestEqualSurvivorsCountOnce(t *testing.T) {
 			twice = append(twice, between(20, stored)...)
 		})
 	}
-	expectNone(t, "RUN3", "the rows %v are too many", twice)
+	wantNone(t, "the rows %v are too many", twice)
 }
 
 func TestCommonValuesWithoutATimeAreSavedAfterALoss(t *testing.T) {

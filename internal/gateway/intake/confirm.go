@@ -13,10 +13,8 @@ const asNew = ": to have it saved, send it with a new Idempotency-Key"
 
 // Doubts has what the sender is told of a repeat that may not be in the dataset, in a way that it does not retry.
 var Doubts = map[writer.Fate]*apierr.Error{
-	writer.Removed: apierr.New(apierr.BadRequest, "an event is not saved again, since it was saved within the key window and this may be a retry, "+
+	writer.Removed: apierr.New(apierr.BadRequest, "an event is not saved again, since it was saved before and this may be a retry, "+
 		"but a shorter retention, a delete, a replacement or a drop may have removed it since"+asNew),
-	writer.Untraced: apierr.New(apierr.BadRequest, "an event is not saved, since it came with repeats and is probably one too, "+
-		"but the ids that would tell were forgotten for lack of room, or went in a restore or a loss. If it is missing"+asNew),
 }
 
 // Confirm is ingest.Node.Confirm. otherKeys are for a batch whose own has no receipt.

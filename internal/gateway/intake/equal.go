@@ -21,7 +21,7 @@ import (
 // None of this is looked at until a request has proved to be a repeat.
 
 // ErrRepeat is what the sender of a repeat that is not identified is told, in a way that it does not retry.
-var ErrRepeat = apierr.New(apierr.BadRequest, "not saved again: a request with the same bytes was saved within the key window, and nothing tells this one from a retry of that. "+
+var ErrRepeat = apierr.New(apierr.BadRequest, "not saved again: a request with the same bytes was saved before, and nothing tells this one from a retry of that. "+
 	`If it is meant as new, give events ids or times of their own that are finer than a millisecond, send an Idempotency-Key, or set the dataset's "equal_requests" to "keep"`)
 
 // HasKey reports whether a request is identified by its header.

@@ -133,7 +133,8 @@ func (in *Intake) Save(ctx context.Context, b Batch) (ingest.Receipt, error) {
 	}
 	receipt, err := in.to.Ingest(ctx, b.Tenant, ingest.Request{
 		Dataset: b.Dataset, Key: b.Key, Format: body.Format, Encoding: body.Encoding, Body: bytes.NewBuffer(body.Sent), Text: body.Text, Length: int64(len(body.Sent)),
-		Prepaid: b.Prepaid, Waiver: b.Waiver, Selection: uint64(b.Selection), ConversionBytes: b.Memory.Bytes(), HasRoom: b.HasRoom, HomeOnly: b.HomeOnly, Identity: b.Identity,
+		Prepaid: b.Prepaid, Waiver: b.Waiver, Selection: uint64(b.Selection), ConversionBytes: b.Memory.Bytes(), HasRoom: b.HasRoom, HomeOnly: b.HomeOnly,
+		KeyIsHash: true, Identity: b.Identity,
 	})
 	if apierr.Is(err, apierr.EpochRequired) { // a shipper drops a batch on 409, and keeps it on 503
 		return receipt, apierr.New(apierr.Unavailable, "%s", apierr.From(err).Message).After(5 * time.Second)

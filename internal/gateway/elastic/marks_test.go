@@ -1,0 +1,204 @@
+package elastic
+
+import (
+	"context"
+	"log/slog"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/simtime"
+	"github.com/lanternwatch/shardlog/internal/base/version"
+	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
+	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/clock/clocktest"
+	"github.com/lanternwatch/shardlog/internal/ingest"
+	"github.com/lanternwatch/shardlog/internal/log"
+	"github.com/lanternwatch/shardlog/internal/log/logtest"
+	"github.com/lanternwatch/shardlog/internal/quota"
+	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/test/isolate"
+)
+
+// NT1.
+func TestTimedEventsCountOnceAfterTheKeyWindowAndAHandover(t *testing.T) {
+	for _, widths := range [][]shard.Width{{1, 1, 1}, {1, 4, 4}, {4, 4, 2}} {
+		withNode(t, func(f *fleet, node *ledger) {
+			sendEach := func() {
+				for n := 0; n < 40; n += 4 {
+					f.wantDoubted(node, timedDocuments(n, n+1))
+					f.send(node, timedLines(n+2, n+3))
+				}
+			}
+			orPanic(0, f.resize(node, "d", widths[0]))
+			sendEach()
+			orPanic(0, f.resize(node, "d", widths[1]))
+			f.serve(3 * time.Hour)
+			orPanic(0, f.resize(node, "d", widths[2]))
+			sendEach()
+			f.wantDoubted(node, timedDocuments(0, 5, 40)+timedLines(41))
+			f.serve(3 * time.Hour)
+			f.wantDoubted(node, timedDocuments(0, 5, 40)+timedLines(41))
+			f.wantOnce(between(0, 42))
+		})
+	}
+}
+
+func TestEqualTimedLinesOfAnotherRequestAreNew(t *testing.T) {
+	withNode(t, func(f *fleet, node *ledger) {
+		f.send(node, timedLines(1, 2))
+		f.serve(3 * time.Hour)
+		f.send(node, timedLines(2))
+		if stored := f.stored(); stored[2] != 2 {
+			f.t.Errorf("these are stored: %v", stored)
+		}
+	})
+}
+
+func TestAHiddenRowKeepsItsEventDeletedForAKeyWindow(t *testing.T) {
+	withNode(t, func(f *fleet, node *ledger) {
+		f.wantDoubted(node, timedDocuments(1, 2))
+		f.serve(3 * time.Hour)
+		f.deleteWhere(node, "id = 1")
+		f.wantDoubted(node, timedDocuments(1, 2, 3), 1)
+		f.wantOnce([]int{1, 2, 3})
+		f.serve(3 * time.Hour)
+		f.wantDoubted(node, timedDocuments(1, 2, 3))
+		if stored := f.stored(); stored[1] != 2 || stored[2] != 1 || stored[3] != 1 { // the first row of 1 is hidden
+			f.t.Errorf("these are in the blocks: %v", stored)
+		}
+	})
+}
+
+func TestAnUnreadableBlockRefusesOnlyTheBatchesThatMeetItsTimes(t *testing.T) {
+	withNode(t, func(f *fleet, node *ledger) {
+		f.send(node, timedDocuments(1, 3))
+		f.send(node, timedLines(4))
+		f.serve(3 * time.Hour)
+		f.blobs.SetHook(func(_ context.Context, op blobtest.Op, _ string) error {
+			if op == blobtest.Get {
+				return block.ErrDamaged
+			}
+			return nil
+		})
+		for _, body := range []string{timedDocuments(1), timedLines(4)} {
+			if _, err := f.try(node, node, body); !apierr.Is(err, apierr.Unavailable) {
+				f.t.Errorf("%s got %v", body, err)
+			}
+		}
+		f.send(node, timedDocuments(10)+timedLines(11))
+		f.blobs.SetHook(nil)
+		f.wantOnce([]int{1, 3, 4, 10, 11})
+	})
+}
+
+// The first try's claim loses its room while its record is on the way to another shard than the second's.
+func TestAPausedBlockIsNotAddedAfterItsClaimWasForgotten(t *testing.T) {
+	for variant := range 8 {
+		simtime.Test(t, func(t *testing.T) {
+			f, room := newFleet(t), shard.NewLedger(64<<10)
+			f.logs = logtest.New(func(s logtypes.Shard) log.Machine { return room.NewMachine(fleetLayout, s) })
+			slow, other := f.add(quota.Limits{}), f.add(quota.Limits{})
+			orPanic(0, f.resize(other, "d", 4))
+			release := f.holdFirstData()
+			var first sync.WaitGroup
+			first.Go(func() { f.wantDoubted(slow, timedDocuments(1, 10+variant)) })
+			time.Sleep(3 * time.Second)
+			f.send(other, timedDocuments(between(100, 400)...))
+			f.wantDoubted(other, timedDocuments(1, 2))
+			release()
+			first.Wait()
+			f.wantOnce([]int{1, 2, 10 + variant})
+		})
+	}
+}
+
+func (f *fleet) addAtVersion3() *ledger {
+	config := ingest.Config{Log: f.logs, Blobs: f.blobs, Shards: 4, Clock: clocktest.Run(f.t, 0), ClusterVersion: func() version.Cluster { return version.V3 }}
+	return &ledger{Node: ingest.New(config, slog.New(slog.DiscardHandler), nil), saved: map[string]int{}, lose: -1}
+}
+
+func TestNothingIsMarkedBeforeVersion4AndIDsStillCountOnce(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		f, room := newFleet(t), shard.NewLedger(1<<20)
+		f.logs = logtest.New(func(s logtypes.Shard) log.Machine { return room.NewMachine(fleetLayout, s) })
+		before := f.addAtVersion3()
+		for from := 0; from < 5000; from += 100 { // Some of these claims are thinned.
+			f.wantDoubted(before, timedDocuments(between(from, from+50)...)+documents(between(from+50, from+100)...))
+		}
+		f.wantDoubted(before, documents(4999, 5000)+timedLines(5001))
+		f.deleteWhere(before, "id = 4998")
+		f.wantDoubted(before, documents(4997, 4998), 4998)
+		for s, entries := range f.records() {
+			for _, e := range entries {
+				switch r := orPanic(shard.Decode(e.Record)).(type) {
+				case *shard.Data:
+					stored, err := f.blobs.Get(t.Context(), r.Block.Blob.Name(logtypes.Shard(s)), 0, int64(r.Block.Bytes))
+					if r.Marks != nil || err == nil && orPanic(block.Open(stored)).MarkedRows() > 0 {
+						t.Fatalf("the last release can't read %+v", r)
+					}
+				case *shard.Claim:
+					if r.Batches[0].Marked {
+						t.Fatalf("the last release can't read %+v", r)
+					}
+				case *shard.FenceClaims, *shard.NoteSurvivors:
+					t.Fatalf("the last release can't read %+v", r)
+				}
+			}
+		}
+		for i, node := range []*ledger{before, f.add(quota.Limits{})} {
+			resent := timedDocuments(between(0, 50)...) + documents(between(50, 100)...) + documents(4998, 4999)
+			f.wantDoubted(node, resent+timedDocuments(6000+i)+documents(7000+i), 4998)
+			f.wantDoubted(node, documents(4999, 5000)+timedLines(5001))
+			f.wantOnce(append(between(0, 5002), 6000+i, 7000+i))
+		}
+	})
+}
+
+// KN35. The records leave the state that a salvage without keys does: the blocks are there, and their receipts are not.
+func TestTimedEventsAreTakenAfterASalvageThatLacksKeys(t *testing.T) {
+	withNode(t, func(f *fleet, node *ledger) {
+		f.send(node, timedDocuments(1, 2))
+		f.send(node, timedLines(3))
+		home := shard.AskMetadata{Dataset: datasetD}
+		saved := orPanic(shard.Ask(f.t.Context(), f.logs, homeOfD, &home))
+		f.appendTo(homeOfD, &shard.Suspend{Round: 1})
+		f.appendTo(homeOfD, &shard.Reconcile{Round: 1, Dataset: datasetD, Metadata: home.Metadata,
+			Forget: []shard.Loss{{Shard: homeOfD, Resumed: saved + 1}}, Keyless: logtypes.TimeOf(time.Now().Add(5 * time.Minute))})
+		f.appendTo(homeOfD, &shard.BeginEpoch{Round: 1, Epoch: 1, KeyWindow: time.Hour})
+		f.appendTo(homeOfD, &shard.Resume{Round: 1})
+		for _, body := range []string{timedDocuments(1, 2), timedLines(3), timedDocuments(2, 4), timedLines(5)} {
+			f.send(node, body)
+		}
+		if _, err := f.try(node, node, wideItems("d", 6, 7)); !apierr.Is(err, apierr.KeyExpired) {
+			f.t.Errorf("an event with neither an id nor a time got %v", err)
+		}
+		f.wantOnce(between(1, 6))
+	})
+}
+
+// sendLargeTwice sends a request that a small node saves in slices, and again after its key window.
+func sendLargeTwice(t *testing.T, firstNodeBytes, secondNodeBytes int64) {
+	withNode(t, func(f *fleet, _ *ledger) {
+		var body []byte
+		for n := range 100 {
+			body = append(body, strings.Replace(timedLines(n), `{"id"`, `{"pad":"`+strings.Repeat("x", 200<<10)+`","id"`, 1)...)
+		}
+		orPanic(f.post(sizedNode{requestBytes: firstNodeBytes}, body, ""))
+		f.serve(3 * time.Hour)
+		orPanic(f.post(sizedNode{requestBytes: secondNodeBytes}, body, ""))
+		f.wantOnce(between(0, 100))
+	})
+}
+
+// PRB1.
+func TestSlicesCountOnceAfterTheKeyWindow(t *testing.T) {
+	sendLargeTwice(t, smallNodeBytes, smallNodeBytes)
+}
+
+func TestSlicesCountOnceAfterTheKeyWindowOnALargerNode(t *testing.T) {
+	isolate.ExpectFailure(t, "MRK1", isolate.Limits{}, func(t *testing.T) { sendLargeTwice(t, smallNodeBytes, ampleNodeBytes) })
+}
