@@ -681,7 +681,7 @@ paths:
   /readyz:
     get: {operationId: readiness, summary: Whether any node can do its job, security: [], responses: *healthy}
   /metrics:
-    get: {operationId: metrics, summary: Any node's metrics, security: [], responses: {"200": {description: For Prometheus, content: {text/plain: {}}}}}
+    get: {operationId: metrics, summary: Any node's metrics, description: "On the public port, a caller from beyond loopback needs any token, and otherwise gets 401", security: [], responses: {"200": {description: For Prometheus, content: {text/plain: {}}}}}
 
 components:
   securitySchemes:
@@ -745,6 +745,7 @@ components:
         epoch: {type: string, description: Set during a replay period}
         given_up: {$ref: "#/components/schemas/Shards"}
         forgotten_tenants: {type: integer}
+        unchecked_shards: {$ref: "#/components/schemas/Shards", description: "Shards that could not be asked for dropped tenants when reconcile let tenants' tokens work again"}
         unfinished_drops: {type: array, description: "Tenants whose drop only some shards have kept, until reconcile finishes it", items: {type: string}}
         disks:
           type: array

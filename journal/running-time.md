@@ -30,7 +30,7 @@ that is still the last. A token's own record is a tick, so no later tick covers 
 token's creation is a sum of disjoint real intervals after it, whatever is lost, repeated or held up. Each view carries the total on from
 when it saw the last tick, so a token ends to within the log's latency. The ticks ride on the `witness` records, and add no record.
 
-`TestRunningTimeEndsNoTokenEarly` restarts nodes, stops the log, confirms wrong times and loses records, many times in a row, in virtual time.
+`TestRunningTimeEndsNoTokenEarly` restarts nodes, holds ticks up, stops the log, confirms wrong times and loses records, many times in a row, in virtual time.
 
 ## What it costs
 

@@ -80,7 +80,7 @@ func (s *server) handleTenantAdmin(route string, call grantCall) {
 		return call(r, g)
 	})
 	s.handle(route, func(r *http.Request) (any, error) {
-		if token, _ := bearer(r); s.isAdmin(token) {
+		if token, _ := Bearer(r); s.isAdmin(token) {
 			return forAdmin(r)
 		}
 		return forTenant(r)
@@ -107,7 +107,7 @@ func (s *server) asTenant(route string, scopes []access.Scope, call grantCall) f
 }
 
 func (s *server) authorize(r *http.Request, anyOf ...access.Scope) (control.Grant, error) {
-	token, err := bearer(r)
+	token, err := Bearer(r)
 	if err != nil {
 		return control.Grant{}, err
 	}
@@ -154,7 +154,7 @@ func (s *server) asAdmin(call func(*http.Request) (any, error)) func(*http.Reque
 }
 
 func (s *server) checkAdmin(r *http.Request) error {
-	token, err := bearer(r)
+	token, err := Bearer(r)
 	if err != nil {
 		return err
 	}
@@ -173,7 +173,8 @@ func (s *server) isAdmin(token string) bool {
 	return slices.Contains(s.adminHashes, cluster.HashToken(token))
 }
 
-func bearer(r *http.Request) (string, error) {
+// Bearer returns the token in a request's Authorization header.
+func Bearer(r *http.Request) (string, error) {
 	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
 	token = strings.TrimSpace(token)
 	if token == "" || !strings.EqualFold(scheme, "Bearer") {

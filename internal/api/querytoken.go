@@ -50,7 +50,7 @@ func (s *server) asTenantInTime(r *http.Request, scope access.Scope, read func()
 	if err != nil && !undecided {
 		return refuse(err)
 	}
-	token, _ := bearer(r) // authorize has found it
+	token, _ := Bearer(r) // authorize has found it
 	if body := httpserver.BodyOf(r); body != nil {
 		body.CheckAtEnd(nil)
 		defer s.bodies.charge(r, s.View.LastKnownOwner(token)).close()

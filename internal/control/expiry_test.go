@@ -1,6 +1,7 @@
 package control
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"log/slog"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/access"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
 	"github.com/lanternwatch/shardlog/internal/base/version"
@@ -186,13 +188,20 @@ func TestASessionAfterAGroupsEndHasWhatTheGroupKeeps(t *testing.T) {
 	})
 }
 
-// Nodes start and stop, the log is down, loses records, and is confirmed a wrong time. Right dates alone would end no token early.
+// Nodes start and stop, and ticks are held up. The log is down, loses records, and is confirmed a wrong time.
 func TestRunningTimeEndsNoTokenEarly(t *testing.T) {
 	for seed := range uint64(3) {
 		simtime.Test(t, func(t *testing.T) {
 			c, first := newLeapingCluster(t, version.V4)
 			random, nodes := rand.New(rand.NewPCG(seed, 0)), []leapingNode{first, c.start(), c.start()}
 			ends, checked, founded := map[string]time.Time{}, 0, first.view.Position()
+			holdUpTicks := func(ctx context.Context, call logtest.Call) error {
+				if !call.Done && bytes.Contains(call.Record, []byte(opWitness)) {
+					beat.Sleep(ctx, 6*time.Second)
+				}
+				return nil
+			}
+			c.log.SetHook(holdUpTicks)
 			for range 80 {
 				i := random.IntN(len(nodes))
 				wantCode(t, nodes[i].view.Sync(t.Context()), "")
@@ -203,7 +212,7 @@ func TestRunningTimeEndsNoTokenEarly(t *testing.T) {
 				case 1:
 					c.log.SetHook(func(context.Context, logtest.Call) error { return log.ErrUnavailable })
 					time.Sleep(time.Duration(random.Int64N(int64(3 * time.Minute))))
-					c.log.SetHook(nil)
+					c.log.SetHook(holdUpTicks)
 					nodes[i].stop()
 					nodes[i] = c.start()
 					time.Sleep(3 * time.Second)

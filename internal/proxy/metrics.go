@@ -23,7 +23,7 @@ import (
 const (
 	scrapeTimeout = 3 * time.Second
 	scrapesAtOnce = 32
-	// A scrape is reused for this long, since anyone may ask for one, with no token.
+	// A scrape is reused for this long, since anyone on this machine may ask for one, with no token.
 	scrapeLasts = time.Second
 	// deadlineHeader is how Prometheus and the like say that they will not wait for long.
 	deadlineHeader = "X-Prometheus-Scrape-Timeout-Seconds"

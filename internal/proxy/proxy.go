@@ -55,6 +55,8 @@ type Proxy struct {
 	starved   func(cluster.Member) bool
 	// sender marks the cluster's own notifications.
 	sender string
+	// adminHashes are those of the admin tokens.
+	adminHashes []string
 	// host and stopping are set in a host's proxy.
 	host     string
 	stopping func() bool
@@ -157,7 +159,7 @@ func (p *Proxy) checkHost() error {
 func (p *Proxy) Of(file *cluster.File) *Proxy {
 	p.transport.DialContext = httpserver.TimeDials(p.metered(httpserver.DialNodes(file)), p.transport.TLSClientConfig != nil)
 	p.nodes.Of(file)
-	p.sender = notify.SenderOf(file.ID)
+	p.sender, p.adminHashes = notify.SenderOf(file.ID), file.AdminHashes()
 	return p
 }
 
@@ -177,6 +179,10 @@ func (p *Proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		httpserver.Authenticated(r)
 	}
 	if r.Method == http.MethodGet && r.URL.Path == "/metrics" {
+		if err := p.checkScraper(r); err != nil {
+			api.WriteError(w, err)
+			return
+		}
 		if r.Header.Get(deadlineHeader) != "" {
 			p.scraper.hurried.Add(1)
 			defer p.scraper.hurried.Add(-1)

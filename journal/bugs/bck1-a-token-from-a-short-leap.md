@@ -3,7 +3,7 @@
 - Status: fixed
 - Kind: access
 - Found by: a model's outside test
-- Test: `TestATokenFromAShortLeapEndsOnTime` and `TestRunningTimeEndsNoTokenEarly` in internal/control
+- Test: `TestATokenFromAShortLeapEndsOnTime` and `TestRunningTimeEndsNoTokenEarly` in internal/control, `TestATokenWithAWrongDateEndsByRunningTime` in test/contract
 - Cost: none
 - Upgrade: only tokens that are made after `finalize` have the second end
 - Format: in V4, control records have `tick`, and the state has `running` and `runs_out`

@@ -57,15 +57,6 @@ func TestACallOnAGroupThatHasSucceededIsNotRefusedForItsRate(t *testing.T) {
 	}
 }
 
-func TestMetricsNeedAToken(t *testing.T) {
-	t.Parallel()
-	isolate.ExpectFailure(t, "KN27", isolate.Limits{}, func(t *testing.T) {
-		if reply := (caller{t: t, url: harness.Start(t, oneOfEachRole...).URL}).call("GET", "/metrics", ""); reply.status == http.StatusOK {
-			t.Error("anyone can read the cluster's totals")
-		}
-	})
-}
-
 func TestALeaversSessionEnds(t *testing.T) {
 	t.Parallel()
 	isolate.ExpectFailure(t, "KN23", isolate.Limits{}, func(t *testing.T) {

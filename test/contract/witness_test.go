@@ -2,6 +2,8 @@ package contract
 
 import (
 	"fmt"
+	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -45,6 +47,46 @@ func TestStepsOfTheClockExpireNothingUntilTheyAreConfirmed(t *testing.T) {
 		_, err := c.Admin().Recover(t.Context(), client.Recovery{Review: &client.Review{ConfirmTime: true}})
 		if ahead := nextExpiry(); ahead <= 0 {
 			return fmt.Errorf("it trails by %v: %v", -ahead, err)
+		}
+		return nil
+	})
+}
+
+// BCK1. The only log node's clock is a year ahead for a moment.
+func TestATokenWithAWrongDateEndsByRunningTime(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, "--replicas", "1", "--log", "1", "--blob", "1", "--query", "1", "--shards", "1", "--no-restart", "--hurry")
+	me, log := newTenant(t, c, "acme"), c.Role("log")[0]
+	// issueAt sets the clock, and returns a token of 3 s that is dated by it.
+	issueAt := func(offset time.Duration) (issued client.Token) {
+		log.Kill()
+		log.Start(fmt.Sprint("--clock-offset=", offset))
+		harness.Eventually(t, "a token has the clock's date", func() error {
+			r := me.as(c.AdminToken).call("POST", "/v1/tenants/acme/tokens", `{"scopes": ["query"], "expires_in": "3s"}`)
+			if r.err() != nil {
+				return r.err()
+			}
+			issued = decode[client.Token](r)
+			tokens, err := c.Admin().Tokens(t.Context(), "acme")
+			if !slices.ContainsFunc(tokens, func(t client.Token) bool {
+				return t.ID == issued.ID && (time.Until(t.Expires)-offset).Abs() < time.Hour
+			}) {
+				return fmt.Errorf("the tokens are %v: %v", tokens, err)
+			}
+			return nil
+		})
+		return issued
+	}
+	wrong := issueAt(8760 * time.Hour)
+	issueAt(0)
+	for _, n := range slices.Concat(c.Role("ingest"), c.Role("query")) { // so that no node has the wrong time, or has seen the token made
+		n.Kill()
+		n.Start()
+		n.AwaitReady()
+	}
+	harness.Eventually(t, "the token has ended", func() error {
+		if r := me.as(wrong.Token).call("GET", "/v1/me", ""); r.status != http.StatusUnauthorized {
+			return fmt.Errorf("it gets %d", r.status)
 		}
 		return nil
 	})
