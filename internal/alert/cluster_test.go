@@ -57,7 +57,9 @@ type simNode struct {
 	questions atomic.Int64
 	// While logHangs or queriesHang is set, those calls block whatever their deadlines. While isCut is, the node reaches only targets.
 	logHangs, queriesHang, isCut atomic.Bool
-	conns                        sync.Map
+	// While isApart is set, it reaches the log and no other node.
+	isApart atomic.Bool
+	conns   sync.Map
 }
 
 func withCluster(t *testing.T, queryNodes int, shards uint32, test func(c *simCluster)) {
@@ -94,7 +96,7 @@ func (c *simCluster) start(name string, configure func(*Config)) *simNode {
 	calls := c.network.Config()
 	dial := calls.Dial
 	calls.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
-		if to := c.nodes[addr]; n.isCut.Load() || to.isCut.Load() {
+		if to := c.nodes[addr]; n.isApart.Load() || to.isApart.Load() {
 			return nil, net.ErrClosed
 		}
 		conn, err := dial(ctx, addr)
@@ -123,6 +125,11 @@ func (c *simCluster) start(name string, configure func(*Config)) *simNode {
 
 func (n *simNode) cut() {
 	n.isCut.Store(true)
+	n.setApart()
+}
+
+func (n *simNode) setApart() {
+	n.isApart.Store(true)
 	for conn := range n.conns.Range {
 		conn.(net.Conn).Close()
 	}
@@ -186,15 +193,18 @@ func (c *simCluster) addTenant(name string) control.Tenant {
 // addRule makes a tenant with a rule that notifies every kind of target. It returns the rule's ranked nodes once all know the rule.
 func (c *simCluster) addRule() (id rules.ID, ranked []*simNode) {
 	id = rules.ID{Tenant: c.addTenant("t").ID, Name: "r"}
-	record := &rules.PutRule{Rule: id, TenantName: "t", Definition: plainRule, Addresses: everyKind}
-	if _, err := c.log.Append(c.t.Context(), c.layout.Directory(id.Tenant), shard.Encode(&shard.RuleRecord{Change: record})); err != nil {
-		c.t.Fatal(err)
-	}
+	c.append(id, &rules.PutRule{Rule: id, TenantName: "t", Definition: plainRule, Addresses: everyKind})
 	time.Sleep(2 * pollIdleEvery)
 	for _, node := range place.NewTable(c.members).Rank(c.layout.Directory(id.Tenant)) {
 		ranked = append(ranked, c.nodes[node.Name])
 	}
 	return id, ranked
+}
+
+func (c *simCluster) append(id rules.ID, record rules.Record) {
+	if _, err := c.log.Append(c.t.Context(), c.layout.Directory(id.Tenant), shard.Encode(&shard.RuleRecord{Change: record})); err != nil {
+		c.t.Fatal(err)
+	}
 }
 
 func (c *simCluster) setLogDown(down bool) {
@@ -215,3 +225,9 @@ func (c *simCluster) wantOpen(after time.Duration, want string, kinds ...string)
 
 // evaluates reports whether the node has a term for some shard.
 func (n *simNode) evaluates() bool { return slices.ContainsFunc(n.followed(), (*directory).hasTerm) }
+
+func (c *simCluster) setQueriesHanging(hang bool) {
+	for _, n := range c.nodes {
+		n.queriesHang.Store(hang)
+	}
+}

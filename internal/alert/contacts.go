@@ -39,14 +39,15 @@ type contact struct {
 	TenantName, Definition string
 	Now, DefinedAt         logtypes.Time
 	Seq                    uint64
+	NextOutage             uint64 `json:",omitempty"`
 }
 
 // contactsOf leaves out the rules that have nobody to tell, or have told them.
 func contactsOf(all []*rules.Rule) (listed []contact) {
 	for _, rule := range all {
-		if d := definitionOf(rule); len(d.Notify) > 0 && !d.Paused && (rule.Error == "" || rule.UnknownSilenced) {
+		if d := definitionOf(rule); len(d.Notify) > 0 && !d.Paused && (rule.Error == "" || rule.IsUnknownWithheld()) {
 			d.SQL, d.FormerSources = "", nil
-			listed = append(listed, contact{rule.ID, rule.TenantName, string(encode(d)), rule.Now, rule.DefinedAt, rule.Seq})
+			listed = append(listed, contact{rule.ID, rule.TenantName, string(encode(d)), rule.Now, rule.DefinedAt, rule.Seq, rule.NextOutage})
 		}
 	}
 	return listed
@@ -121,7 +122,8 @@ func (d *directory) fallBackOn(c contacts) {
 	}
 	q := rules.AskRules{Silences: c.Silences}
 	for _, r := range c.Rules {
-		rule := rules.Rule{ID: r.ID, TenantName: r.TenantName, Definition: r.Definition, Now: r.Now, DefinedAt: r.DefinedAt, Seq: r.Seq}
+		rule := rules.Rule{ID: r.ID, TenantName: r.TenantName, Definition: r.Definition, Now: r.Now, DefinedAt: r.DefinedAt}
+		rule.Seq, rule.NextOutage = r.Seq, r.NextOutage
 		for _, address := range new(definitionOf(&rule)).addresses() {
 			rule.Targets = append(rule.Targets, rules.Target{Address: address, Delivered: r.Seq})
 		}

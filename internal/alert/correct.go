@@ -2,8 +2,6 @@ package alert
 
 import (
 	"context"
-	"slices"
-	"sync"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/alert/notify"
@@ -19,12 +17,15 @@ import (
 // correctFor is how long a target that fails is tried with a correction.
 const correctFor = time.Hour
 
+// keepsCorrecting reports whether a target that has failed for some time is tried again. PagerDuty's resolves are never given up.
+func keepsCorrecting(to rules.Address, since time.Time) bool {
+	return to.Type == notify.PagerDuty || time.Since(since) < correctFor
+}
+
 // correct returns once a reading of the log bears out the last that an address has been told.
 func (r *runner) correct(to rules.Address, told notify.Beliefs) {
-	e := r.directory.evaluator
-	ctx, cancel := context.WithTimeout(e.ctx, correctFor)
-	defer cancel()
-	for wait := minBackoff; len(told) > 0 && ctx.Err() == nil; wait = min(2*wait, maxBackoff) {
+	ctx, began := r.directory.evaluator.ctx, time.Now()
+	for wait := minBackoff; len(told) > 0 && ctx.Err() == nil && keepsCorrecting(to, began); wait = min(2*wait, maxBackoff) {
 		if err := r.correctOnce(ctx, to, told); err != nil {
 			beat.Sleep(ctx, max(wait, notify.RetryAfter(to, err)))
 		}
@@ -49,38 +50,4 @@ func (r *runner) correctOnce(ctx context.Context, to rules.Address, told notify.
 		told.Add(to.Type, m)
 	}
 	return nil
-}
-
-// retell is for a rule whose log has gone back. People may have heard, in the history that was lost, the end of what
-// fires in this one. So they are told again, once an answer has borne it out.
-func (r *runner) retell(restored *rules.Rule) {
-	e := r.directory.evaluator
-	var telling sync.WaitGroup
-	for _, target := range restored.Targets {
-		if isPeople(target.Address) && !target.Removed {
-			told := notify.Beliefs{}
-			for _, m := range notify.Active(restored, restored.Alerts, r.annotations()) {
-				told.Add(target.Type, m.End(e.clock.now()))
-			}
-			telling.Go(func() { r.correct(target.Address, told) })
-		}
-	}
-	telling.Wait()
-	// Without this record later evaluators tell them once more.
-	_, _ = e.append(r.ctx, r.directory.shard, &rules.ForgetEnds{Rule: r.id, Now: e.clock.now(), Retold: true})
-}
-
-// noteUntold comes before a rule's first evaluation in a history, whose record would hide that it needsRetelling.
-func (r *runner) noteUntold() {
-	r.mu.Lock()
-	isDue := r.restored != nil && !r.rule.Untold
-	r.mu.Unlock()
-	if e := r.directory.evaluator; isDue {
-		_, _ = e.append(r.ctx, r.directory.shard, &rules.ForgetEnds{Rule: r.id, Now: e.clock.now(), Untold: true}) // the rule must be evaluated anyway
-	}
-}
-
-// needsRetelling reports whether a rule has alerts and people to tell, and no record in a history of its log but after noteUntold.
-func needsRetelling(rule *rules.Rule, history uint64) bool {
-	return rule.Untold || rule.Touched.History() < history && len(rule.Alerts) > 0 && slices.ContainsFunc(rule.Targets, func(t rules.Target) bool { return isPeople(t.Address) })
 }

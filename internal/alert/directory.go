@@ -39,6 +39,8 @@ type directory struct {
 	count      uint64
 	last       reading
 	unreadable bool
+	// readableSince is when unreadable was last cleared, if it was ever set.
+	readableSince time.Time
 	// stalled is set while this node's evaluations don't finish: see stall.go.
 	stalled bool
 	// hasNews says that last has changed since it was saved: see contacts.go.
@@ -170,7 +172,9 @@ func (d *directory) decide(began time.Time, replies map[string]*peerReply) {
 	case d.term == nil && d.ctx.Err() == nil:
 		d.term = &term{runners: map[rules.ID]*runner{}}
 		d.term.ctx, d.term.end = context.WithCancel(d.ctx)
-		go d.eraseLabels(d.term)
+		if !d.evaluator.isWatchdog() {
+			go d.eraseLabels(d.term)
+		}
 		signal(d.wake)
 	}
 	// While no node can read the shard, each has a term. The first that knows the rules runs them, and so gives notice.
@@ -282,6 +286,9 @@ func (d *directory) pollPage(ctx context.Context) (more bool, err error) {
 	if err != nil {
 		return false, err
 	}
+	for i := range q.Rules {
+		e.noteRollback(&q.Rules[i], position)
+	}
 	for _, tenant := range q.Tenants {
 		if e.cfg.View.Dropped(tenant) {
 			go d.purge(tenant)
@@ -292,6 +299,9 @@ func (d *directory) pollPage(ctx context.Context) (more bool, err error) {
 	defer d.mu.Unlock()
 	if d.count == 0 && q.Count > 0 {
 		signal(e.decideNow)
+	}
+	if d.unreadable {
+		d.readableSince = time.Now()
 	}
 	d.count, d.unreadable = q.Count, false
 	d.hasNews = d.hasNews || q.After == 0 || len(q.Rules)+len(q.Remaining)+len(q.Silences) > 0 || !slices.Equal(q.Tenants, d.last.tenants)
@@ -349,7 +359,7 @@ func (d *directory) install(rule *rules.Rule, spread time.Duration) {
 	}
 	r := newRunner(d.term.ctx, d, rule.ID)
 	d.term.runners[rule.ID], r.silences = r, d.last.silences[rule.ID.Tenant]
-	if needsRetelling(rule, d.last.history) {
+	if !d.evaluator.isAtV4() && needsRetelling(rule, d.last.history) {
 		r.restored = rule
 	}
 	r.start(rule, d.peerStatusLocked(), rand.N(spread))

@@ -69,7 +69,8 @@ type erasure struct {
 	alertsChecked bool
 	// onlyEnds says that all that is unfinished is a rewrite of the log's files, for ends that were still owed at the last.
 	onlyEnds bool
-	// inDoubt says that some alerts were left because only an answer can tell whether their events remain. Their changes wait for it too.
+	// inDoubt says that some alerts were left because only an answer can tell whether their events remain. They and their changes
+	// wait for one until giveUp.
 	inDoubt bool
 }
 
@@ -247,13 +248,15 @@ func (r *runner) eraseHistory(ctx context.Context, deletes []shard.AskDeleteTime
 		}
 	}
 	var failure error
-	hasNoAnswers := s.paused || rule.Error != ""
+	isOverdue := r.isErasureOverdue(ctx)
+	hasNoAnswers := s.paused || rule.Error != "" || isOverdue
+	if r.erasure.inDoubt && (isOverdue || answered > observedBy) {
+		r.erasure.inDoubt, r.erasure.checked, r.erasure.checkedAhead = false, 0, 0
+		r.erasure.alertsChecked = answered > observedBy
+	}
 	if hasNoAnswers && answered <= observedBy && !r.erasure.alertsChecked {
 		failure = r.endErasedAlerts(ctx, rule, s, search)
 		rule, r.erasure.alertsChecked = r.recorded(), failure == nil
-	}
-	if r.erasure.inDoubt && answered > observedBy {
-		r.erasure.inDoubt, r.erasure.checked, r.erasure.checkedAhead = false, 0, 0
 	}
 	taken := rule.TakenByAll()
 	if r.erasure.checked < taken {
@@ -342,11 +345,13 @@ func (r *runner) endErasedAlerts(ctx context.Context, rule *rules.Rule, s *sched
 	case err == nil:
 		defer result.Release()
 		present = s.labelsIn(result)
+	case errors.Is(searchErr, errUnsearched) && r.isErasureOverdue(ctx):
+		return r.endUnverified(rule, s, erased, err)
 	case errors.Is(searchErr, errUnsearched), !isLasting(err) && r.waitsOut(ctx, err):
-		return err // an outage ends no alert
+		return err // an outage ends no alert before it must
 	default:
-		wasSought, unfound := search.soughtEverywhere(ctx, s), len(erased)
-		erased = slices.DeleteFunc(erased, func(change rules.ErasedChange) bool {
+		wasSought, unfound := search.soughtEverywhere(ctx, s), erased
+		erased = slices.DeleteFunc(slices.Clone(erased), func(change rules.ErasedChange) bool {
 			left, a := decodeLabels(change.Labels), rule.Alerts[change.Seq]
 			seen := min(a.Since, rule.Now)
 			predatesEdit := seen <= rule.DefinedAt.Add(e.erasureTiming.spread) // that stamp may trail
@@ -357,7 +362,10 @@ func (r *runner) endErasedAlerts(ctx context.Context, rule *rules.Rule, s *sched
 			}
 			return true
 		})
-		r.erasure.inDoubt = r.erasure.inDoubt || len(erased) < unfound
+		if len(erased) < len(unfound) && r.isErasureOverdue(ctx) || !s.paused && rule.Error == "" {
+			return r.endUnverified(rule, s, unfound, err)
+		}
+		r.erasure.inDoubt = r.erasure.inDoubt || len(erased) < len(unfound)
 		if len(erased) == 0 {
 			return nil
 		}
@@ -370,6 +378,39 @@ func (r *runner) endErasedAlerts(ctx context.Context, rule *rules.Rule, s *sched
 			record.Gone = append(record.Gone, labels)
 		}
 	}
+	return r.recordErasure(record)
+}
+
+// isErasureOverdue reports whether alerts can wait no longer for an answer. Before cluster version 4 they wait for good.
+func (r *runner) isErasureOverdue(ctx context.Context) bool {
+	e := r.directory.evaluator
+	return ctx.Err() == nil && e.clock.now() >= r.erasure.giveUp && e.isAtV4()
+}
+
+// endUnverified ends alerts whose labels must go, though their events may remain. Targets match an end by its labels, so the
+// labels can't go first. The rule is recorded as unknown beforehand, so that nobody takes the ends for an all-clear.
+// What still holds fires again at the next answer.
+func (r *runner) endUnverified(rule *rules.Rule, s *schedule, unconfirmed []rules.ErasedChange, cause error) error {
+	var gone []string
+	for _, change := range unconfirmed {
+		gone = append(gone, rule.Alerts[change.Seq].Labels)
+	}
+	if rule.Error == "" {
+		reason := fmt.Errorf("no answer in time to erase deleted events from its alerts: %s", describe(cause))
+		if err := r.recordUnknown(rule, s, reason); err != nil {
+			return err
+		}
+		answered := rule.Now
+		if rule = r.recorded(); rule.Error == "" || rule.Now != answered {
+			return errSuperseded
+		}
+	}
+	record := r.newRecord(rule, s, r.directory.evaluator.clock.now(), 0)
+	record.Erasure, record.Unverified, record.Gone = true, true, gone
+	return r.recordErasure(record)
+}
+
+func (r *runner) recordErasure(record *rules.Evaluation) error {
 	outcome, err := r.record(record)
 	if err == nil && outcome != shard.Applied {
 		return errSuperseded

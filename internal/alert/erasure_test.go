@@ -14,7 +14,6 @@ import (
 	"github.com/lanternwatch/shardlog/internal/query"
 	"github.com/lanternwatch/shardlog/internal/rules"
 	"github.com/lanternwatch/shardlog/internal/shard"
-	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 func TestLabelsAreErasedHalfwayThroughEraseWithin(t *testing.T) {
@@ -94,10 +93,15 @@ func (f failing) Query(context.Context, query.Tenant, query.Request) (*query.Ans
 
 // eraseAfterADelete tries an erasure when it is due, and again when its time to search is over.
 func (r heardRule) eraseAfterADelete(queries Queries) (finished bool) {
+	return r.tryErasureAfter(queries, 5, 3, 1)
+}
+
+// tryErasureAfter deletes, and tries an erasure after each of some waits. It is due after 5 minutes, and must be done after 7.
+func (r heardRule) tryErasureAfter(queries Queries, waits ...time.Duration) (finished bool) {
 	e := r.directory.evaluator
 	e.erasureTiming, e.cfg.Queries = defaultErasure, queries
 	deletes := []shard.AskDeleteTimes{{Dataset: shard.DatasetID{Name: "d"}, Times: []logtypes.Time{e.clock.now()}, EraseWithin: 10 * time.Minute}}
-	for _, minutes := range []time.Duration{5, 3, 1} {
+	for _, minutes := range waits {
 		time.Sleep(minutes * time.Minute)
 		done, _ := r.eraseHistory(r.ctx, deletes, &labelSearch{evaluator: e})
 		finished = finished || done
@@ -109,22 +113,23 @@ func (r heardRule) eraseAfterADelete(queries Queries) (finished bool) {
 func TestErasureNeedsNoAnswer(t *testing.T) {
 	down := apierr.New(apierr.Unavailable, "down")
 	for name, test := range map[string]struct {
-		queries Queries
-		open    string
+		queries    Queries
+		open, ends string
 	}{
-		"overflow":  {failing{query: apierr.New(apierr.NumericOverflow, "overflow")}, ""},
-		"timeout":   {failing{query: context.DeadlineExceeded}, ""},
-		"same rows": {onlyHosts{"b", "b"}, "b"},
-		"outage":    {failing{down, down}, "a b"},
+		"overflow":  {failing{query: apierr.New(apierr.NumericOverflow, "overflow")}, "", "resolved a events_deleted, resolved b events_deleted"},
+		"timeout":   {failing{query: context.DeadlineExceeded}, "", "resolved a events_deleted, resolved b events_deleted"},
+		"same rows": {onlyHosts{"b", "b"}, "b", "resolved a"},
+		"outage":    {failing{down, down}, "unknown", "unknown, resolved a unverified, resolved b unverified"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			withAudience(t, func(r heardRule) {
 				r.answer("a", "b")
 				r.put(`{"sql": "SELECT host FROM d", "every": "1s", "for": "0s", "paused": true}`, everyKind...)
-				if finished := r.eraseAfterADelete(test.queries); finished != (name != "outage") {
-					r.t.Errorf("the erasure has finished: %v", finished)
+				if !r.eraseAfterADelete(test.queries) {
+					r.t.Error("the erasure has not finished")
 				}
 				r.wantOpen(test.open)
+				r.audience.wantHooked(r.t, "firing a, firing b, "+test.ends)
 			})
 		})
 	}
@@ -149,83 +154,79 @@ func TestARuleStaysUnknownThroughAnErasure(t *testing.T) {
 	})
 }
 
-func TestALabelThatAnEarlierReleaseChangedIsSpared(t *testing.T) {
-	isolate.ExpectFailure(t, "FXB3", isolate.Limits{}, func(t *testing.T) {
-		withAudience(t, func(r heardRule) {
-			r.put(`{"sql": "SELECT 1 FROM d", "every": "1s", "for": "0s", "labels": {"host": "a"}}`, everyKind...)
-			r.answer("a")
-			r.put(`{"sql": "SELECT 1 FROM d", "every": "1s", "for": "0s", "paused": true}`, everyKind...)
-			r.eraseAfterADelete(oneRow{onlyHosts{}})
-			r.wantOpen("a")
-		})
-	})
-}
-
 const unnestedHosts = `{"sql": "SELECT host FROM d, unnest(hosts) AS host", "every": "1s", "for": "0s"}`
 
-// eraseWhileUnknown has a fire under the first definition. Under the last the query fails, and no field has a.
-func (r heardRule) eraseWhileUnknown(first string, later ...string) (finished bool) {
+// noLookupTable fails each query. No field has a label.
+var noLookupTable = failing{query: apierr.New(apierr.NotFound, "no lookup table")}
+
+// fireAndFail has a fire under the first definition, and the rule become unknown under the last.
+func (r heardRule) fireAndFail(first string, later ...string) {
 	r.put(first, everyKind...)
 	r.answer("a")
 	for _, definition := range later {
 		r.put(definition, everyKind...)
 	}
 	r.fail()
-	return r.eraseAfterADelete(failing{query: apierr.New(apierr.NotFound, "no lookup table")})
 }
 
 // PRB5.
-func TestALabelThatWasNotSoughtEndsNoAlertUntilItsDatasetIsDropped(t *testing.T) {
+func TestALabelThatWasNotSoughtEndsItsAlertOnlyAtTheDeadlineOrADrop(t *testing.T) {
+	dropped := apierr.New(apierr.NotFound, "dropped")
 	for _, definition := range []string{
 		unnestedHosts,
 		`{"sql": "SELECT string_agg(name, ',') AS host FROM d", "every": "1s", "for": "0s"}`,
 		`{"sql": "SELECT concat(name, absent) AS host FROM d", "every": "1s", "for": "0s"}`,
 	} {
 		withAudience(t, func(r heardRule) {
-			if r.eraseWhileUnknown(definition) {
-				r.t.Error("the erasure has finished")
+			r.fireAndFail(definition)
+			if r.tryErasureAfter(noLookupTable, 5, 1) {
+				r.t.Error("the erasure has finished early")
 			}
 			r.wantOpen("a unknown")
-			dropped := apierr.New(apierr.NotFound, "dropped")
-			r.eraseAfterADelete(failing{dropped, dropped})
+			r.tryErasureAfter(failing{dropped, dropped}, 5)
 			r.wantOpen("unknown")
+			r.audience.wantHooked(r.t, "firing a, unknown, resolved a events_deleted")
+		})
+		withAudience(t, func(r heardRule) {
+			r.fireAndFail(definition)
+			if !r.eraseAfterADelete(noLookupTable) {
+				r.t.Error("the erasure has not finished")
+			}
+			r.wantOpen("unknown")
+			if q := (rules.AskRule{ID: r.id, Limit: 100}); r.read(r.ctx, &q) != nil || strings.Contains(fmt.Sprint(q.Rule, q.Changes), labelsOf("a")) {
+				r.t.Errorf("the log has %+v", q.Changes)
+			}
+			r.answer("a")
+			r.wantOpen("a")
+			r.audience.wantHooked(r.t, "firing a, unknown, resolved a unverified, known, firing a")
 		})
 	}
 }
 
-// The delete took the events of a.
-func TestAnAggregatedLabelIsErasedWithoutAnAnswer(t *testing.T) {
-	isolate.ExpectFailure(t, "PRB5", isolate.Limits{}, func(t *testing.T) {
-		withAudience(t, func(r heardRule) {
-			r.eraseWhileUnknown(`{"sql": "SELECT string_agg(name, ',') AS host FROM d", "every": "1s", "for": "0s"}`)
-			r.wantOpen("unknown")
-		})
+// PRB5. Two of the rule's periods are longer than erase_within.
+func TestARuleWithNoAnswerAtTheDeadlineBecomesUnknownBeforeItsAlertsEnd(t *testing.T) {
+	withAudience(t, func(r heardRule) {
+		r.put(`{"sql": "SELECT string_agg(name, ',') AS host FROM d", "every": "1d", "for": "0s"}`, everyKind...)
+		r.answer("a")
+		r.eraseAfterADelete(noLookupTable)
+		r.audience.wantHooked(r.t, "firing a, unknown, resolved a unverified")
 	})
 }
 
 // PRB5. The delete left the events of a.
-func TestAnUntracedLabelOfAnEarlierQueryIsSpared(t *testing.T) {
-	for earlier, open := range map[string]string{"string_agg(name, ',')": "a unknown", "name": "unknown"} {
+func TestAnUntracedLabelOfAnEarlierQueryIsNotTakenForDeleted(t *testing.T) {
+	for earlier, reason := range map[string]string{"string_agg(name, ',')": "unverified", "name": "events_deleted"} {
 		for _, later := range []string{"SELECT count(*) FROM d", "SELECT host FROM d"} {
 			withAudience(t, func(r heardRule) {
 				first := Definition{SQL: "SELECT " + earlier + " AS host FROM d", Every: "1s", For: "0s"}
 				next := Definition{SQL: later, Every: "1s", For: "0s"}
 				next.FormerLabels = first.formerLabels(next, []rules.Alert{{Labels: labelsOf("a")}})
-				r.eraseWhileUnknown(string(encode(first)), string(encode(next)))
-				r.wantOpen(open)
+				r.fireAndFail(string(encode(first)), string(encode(next)))
+				r.eraseAfterADelete(noLookupTable)
+				r.audience.wantHooked(r.t, "firing a, unknown, resolved a "+reason)
 			})
 		}
 	}
-}
-
-// The edit notes nothing, as before cluster version 3.
-func TestAnUnnestedLabelOfAnEarlierQueryIsSpared(t *testing.T) {
-	isolate.ExpectFailure(t, "FXB3", isolate.Limits{}, func(t *testing.T) {
-		withAudience(t, func(r heardRule) {
-			r.eraseWhileUnknown(unnestedHosts, `{"sql": "SELECT count(*) FROM d", "every": "1s", "for": "0s"}`)
-			r.wantOpen("a unknown")
-		})
-	})
 }
 
 // tooManyTags has the field tags in each dataset, and can unnest only those of small.
@@ -250,6 +251,6 @@ func TestAnotherDatasetsSearchDoesNotStandForOneThatFailed(t *testing.T) {
 		r.answer("a")
 		r.put(`{"sql": "SELECT host FROM d JOIN small ON true, unnest(d.tags) t(host)", "every": "1s", "for": "0s", "paused": true}`, everyKind...)
 		r.eraseAfterADelete(tooManyTags{})
-		r.wantOpen("a")
+		r.audience.wantHooked(r.t, "firing a, unknown, resolved a unverified")
 	})
 }

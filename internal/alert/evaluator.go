@@ -40,7 +40,7 @@ const (
 
 // Config is what an Evaluator needs.
 type Config struct {
-	// Name is this query node's.
+	// Name is this node's.
 	Name   string
 	Log    log.Log
 	Layout shard.Layout
@@ -60,6 +60,8 @@ type Config struct {
 	Dir disk.Dir
 	// Cordoned, if set, reports whether the node should leave its rules to any other that is willing.
 	Cordoned func() bool
+	// Watchdogs is set on an ingest node, which needs no Queries, Dir or Server. It lists the ingest nodes: see watchdog.go.
+	Watchdogs *Peers
 }
 
 // Queries is the query node's ordinary entry point.
@@ -106,16 +108,21 @@ func NewEvaluator(cfg Config, logger *slog.Logger, registry prometheus.Registere
 		cfg: cfg, logger: logger, clock: clock{cfg.Clock}, queue: newQueue(), pollEpoch: time.Now(),
 		decideNow: make(chan struct{}, 1), directories: map[logtypes.Shard]*directory{},
 	}
-	e.erasureTiming, e.coverageAtStart = defaultErasure, loadJSON[coverage](cfg.Dir, coverageFile)
+	e.erasureTiming = defaultErasure
 	if cfg.Hurry {
 		e.erasureTiming = hurriedErasure
 	}
 	e.ctx, e.stop = context.WithCancel(context.Background())
 	e.metrics = newMetrics(e, registry)
-	handle(cfg.Server, methodTry, e.handleTry)
-	handle(cfg.Server, methodAnnounce, e.handleAnnounce)
-	handle(cfg.Server, methodHeartbeat, e.handleHeartbeat)
-	handle(cfg.Server, methodReport, e.handleReport)
+	if cfg.Server != nil {
+		handle(cfg.Server, methodHeartbeat, e.handleHeartbeat)
+	}
+	if !e.isWatchdog() {
+		e.coverageAtStart = loadJSON[coverage](cfg.Dir, coverageFile)
+		handle(cfg.Server, methodTry, e.handleTry)
+		handle(cfg.Server, methodAnnounce, e.handleAnnounce)
+		handle(cfg.Server, methodReport, e.handleReport)
+	}
 	return e
 }
 
@@ -127,10 +134,15 @@ func (e *Evaluator) Run(ctx context.Context) error {
 		defer e.mu.Unlock()
 		e.stop()
 	}()
-	e.resumeNotices()
-	e.following.Go(func() { e.keepCoverage(ctx) })
-	e.following.Go(func() { e.watchForOrphans(ctx) })
-	e.following.Go(func() { e.keepContacts(ctx) })
+	if e.isWatchdog() {
+		e.following.Go(func() { e.watchQueryNodes(ctx) })
+	} else {
+		e.resumeNotices()
+		e.following.Go(func() { e.keepCoverage(ctx) })
+		e.following.Go(func() { e.watchForOrphans(ctx) })
+		e.following.Go(func() { e.keepContacts(ctx) })
+		e.following.Go(func() { e.watchForLostNotices(ctx) })
+	}
 	ticker := time.NewTicker(heartbeatEvery)
 	defer ticker.Stop()
 	for {
@@ -144,6 +156,8 @@ func (e *Evaluator) Run(ctx context.Context) error {
 		e.decide(ctx)
 	}
 }
+
+func (e *Evaluator) isAtV4() bool { return e.cfg.ClusterVersion() >= version.V4 }
 
 func (e *Evaluator) cordoned() bool { return e.cfg.Cordoned != nil && e.cfg.Cordoned() }
 

@@ -29,7 +29,7 @@ func newMetrics(e *Evaluator, registry prometheus.Registerer) *metrics {
 		})
 	}
 	overDirectories("shardlog_alert_rules", "Alert rules that this node evaluates.", func(d *directory) int {
-		if d.term == nil {
+		if d.term == nil || e.isWatchdog() {
 			return 0
 		}
 		rules := 0

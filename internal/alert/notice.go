@@ -48,7 +48,7 @@ type notice struct {
 func (r *runner) giveNotice(rule *rules.Rule, record *rules.Evaluation, reason error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.notice != nil || !r.unrecorded || r.silencesInForce().Until(r.id.Name, record.Labels) > record.Now {
+	if r.notice != nil || !r.unrecorded || r.directory.evaluator.isWatchdog() || r.silencesInForce().Until(r.id.Name, record.Labels) > record.Now {
 		return
 	}
 	ctx, stop := context.WithCancel(r.ctx)
@@ -109,7 +109,7 @@ func (r *runner) sendNotice(ctx context.Context, n *notice, to rules.Address, ru
 func (r *runner) endNotice(to rules.Address, notice notify.Message, toldAt logtypes.Time, after uint64) {
 	e := r.directory.evaluator
 	var end []notify.Message
-	for readableSince, wait := time.Now(), pollEvery; time.Since(readableSince) < correctFor && beat.Sleep(e.ctx, wait); {
+	for readableSince, wait := time.Now(), pollEvery; keepsCorrecting(to, readableSince) && beat.Sleep(e.ctx, wait); {
 		q := rules.AskRule{ID: r.id, After: after, Limit: changesPerRead}
 		if r.read(e.ctx, &q) != nil {
 			readableSince = time.Now()

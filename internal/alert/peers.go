@@ -61,6 +61,43 @@ func call[Reply any](ctx context.Context, p *Peers, node *place.Node, method str
 	return reply, err
 }
 
+// answers reports whether a node answers an empty heartbeat.
+func (p *Peers) answers(ctx context.Context, node *place.Node) bool {
+	ctx, cancel := context.WithTimeout(ctx, silentAfter)
+	defer cancel()
+	_, err := call[map[logtypes.Shard]heartbeat](ctx, p, node, methodHeartbeat, []logtypes.Shard{})
+	return err == nil
+}
+
+// liveness returns a test of whether a node answers, which calls each once at most. It is not safe for concurrent use.
+func (p *Peers) liveness(ctx context.Context, self string) func(*place.Node) bool {
+	living := map[string]bool{self: true}
+	return func(n *place.Node) bool {
+		if _, known := living[n.Name]; !known {
+			living[n.Name] = p.answers(ctx, n)
+		}
+		return living[n.Name]
+	}
+}
+
+// silentAmong calls some nodes at once, and returns the names of those that don't answer.
+func (p *Peers) silentAmong(ctx context.Context, nodes []place.Node) map[string]bool {
+	var calls sync.WaitGroup
+	var mu sync.Mutex
+	silent := map[string]bool{}
+	for _, node := range nodes {
+		calls.Go(func() {
+			if !p.answers(ctx, &node) {
+				mu.Lock()
+				defer mu.Unlock()
+				silent[node.Name] = true
+			}
+		})
+	}
+	calls.Wait()
+	return silent
+}
+
 func handle[Request, Reply any](server *rpc.Server, method string, serve func(context.Context, Request) (Reply, error)) {
 	server.Handle(method, func(ctx context.Context, body []byte) ([]byte, error) {
 		var request Request

@@ -4,19 +4,21 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/rules"
 )
 
 // The log decides what is silenced. A runner knows the silences only to tell when one ends, and to record then what still holds.
+// What a target may not know is withheld and released likewise: see rules/untold.go.
 
 // setSilences has the rule evaluated if an alert may have been waiting for this.
 func (r *runner) setSilences(silences rules.Silences) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.silences = silences
-	isSilenced := func(a rules.Alert) bool { return a.Silenced }
-	if !r.stopped && !r.busy && slices.ContainsFunc(r.rule.Alerts, isSilenced) {
+	if !r.stopped && !r.busy && slices.ContainsFunc(r.rule.Alerts, rules.Alert.IsWithheld) {
 		r.due.Reset(0)
 	}
 }
@@ -29,10 +31,10 @@ func (r *runner) silencesInForce() rules.Silences {
 	return r.silences
 }
 
-// withReleased adds to an evaluation's alerts the silenced ones that are still in its answer, and whose silences have ended.
+// withReleased adds to an evaluation's alerts the withheld ones that are still in its answer, and that no silence matches.
 func withReleased(set []rules.Alert, rule *rules.Rule, answer *wholeAnswer, silences rules.Silences) []rules.Alert {
 	for _, a := range rule.Alerts {
-		if !a.Silenced || silences.Until(rule.ID.Name, a.Labels) > answer.now {
+		if !a.IsWithheld() || silences.Until(rule.ID.Name, a.Labels) > answer.now {
 			continue
 		}
 		if i, present := rules.FindAlert(answer.alerts, a.Labels); present {
@@ -44,8 +46,18 @@ func withReleased(set []rules.Alert, rule *rules.Rule, answer *wholeAnswer, sile
 	return set
 }
 
-// unknownOnceUnsilenced returns why a rule that became unknown in a silence is so, once that has ended. It needs r.mu.
-func (r *runner) unknownOnceUnsilenced(s *schedule) error {
+// noteRollback has a reading of a rule show what its targets may not know, as its next record will.
+func (e *Evaluator) noteRollback(rule *rules.Rule, readAt logtypes.Position) {
+	if e.isAtV4() {
+		rule.NoteRollback(readAt)
+	}
+}
+
+// unknownOnceReleased returns why a rule is unknown, once the targets that have not been told can be. It needs r.mu.
+func (r *runner) unknownOnceReleased(s *schedule) error {
+	if r.rule.UnknownUntold != 0 && r.problem == "" && time.Since(r.answered) <= s.unknownAfter() {
+		return nil // its next answer may end it
+	}
 	if r.silencesInForce().Until(r.id.Name, s.labelsJSON) > r.directory.evaluator.clock.now() {
 		return nil
 	}

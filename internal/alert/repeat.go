@@ -75,7 +75,9 @@ func (s *sender) repeatEnds(after uint64) (next uint64, more bool) {
 	if _, err := shard.AskRules(ctx, e.cfg.Log, d.shard, &q); err != nil || q.Rule == nil {
 		return 0, false
 	}
-	_ = s.sendOnce(notify.Ends(q.Rule, q.Ends, r.annotations()))
+	if current, err := e.currentNamesake(ctx, q.Rule); err == nil {
+		_ = s.sendOnce(notify.Ends(q.Rule, current, q.Ends, r.annotations()))
+	}
 
 	target, _ := findTarget(q.Rule, s.address)
 	if now := e.clock.now(); target.RepeatUntil <= now || len(q.Ends) > 0 && q.Ends[0].Until <= now {

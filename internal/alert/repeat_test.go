@@ -13,9 +13,9 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/alert/notify"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/control"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/rules"
-	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // postOnly is an Alertmanager behind a proxy that refuses GET. It believes the last call about each host's alert.
@@ -149,18 +149,34 @@ func TestAnEndOutlastsLaterEndsErasureItsRuleAndARestart(t *testing.T) {
 	})
 }
 
+// RP1.
 func TestALateFiringIsEndedAfterItsTenantsDrop(t *testing.T) {
-	isolate.ExpectFailure(t, "RP1", isolate.Limits{}, func(t *testing.T) {
-		withPostOnly(t, plainRule, func(t *testing.T, r sendingRule, m *postOnly) {
-			r.directory.ctx = r.ctx
-			go r.directory.purge(r.id.Tenant)
-			for r.converged() != nil {
-				time.Sleep(pollEvery)
-			}
-			if !m.endsALateFiring("a") {
-				t.Error("the alert still fires")
-			}
-		})
+	withPostOnly(t, plainRule, func(t *testing.T, r sendingRule, m *postOnly) {
+		r.drop()
+		time.Sleep(notify.Lease - 2*dropGrace)
+		r.restart()
+		if !m.endsALateFiring("a") {
+			t.Error("the alert still fires")
+		}
+	})
+}
+
+// RP1.
+func TestADroppedTenantsEndsSpareItsNamesakesAlerts(t *testing.T) {
+	withCluster(t, 1, 4, func(c *simCluster) {
+		c.fire("a", "b")
+		c.addRule()
+		if err := control.NewAdmin(c.view, 1).DropTenant(c.t.Context(), "t"); err != nil {
+			c.t.Fatal(err)
+		}
+		c.wantOpen(time.Minute, "")
+		c.fire("a")
+		c.addRule()
+		c.audience.take(notify.Alertmanager, encode([]postedAlert{{Labels: map[string]string{"host": "b"}, EndsAt: time.Now().Add(time.Hour)}}))
+		time.Sleep(repeatEvery)
+		for range 60 {
+			c.wantOpen(time.Second/2, "a", notify.Alertmanager)
+		}
 	})
 }
 

@@ -266,7 +266,7 @@ func newReport(rule *rules.Rule, latest *wholeAnswer, unknown string) Report {
 	}
 	report.Positions, report.Warnings = notify.PositionsByShard(latest.positions), latest.warnings
 	for _, target := range rule.Targets {
-		if changes := rule.Undelivered(target); changes > 0 {
+		if changes := rule.Undelivered(target) + uint64(len(target.Resolves)); changes > 0 {
 			report.Undelivered = append(report.Undelivered, Backlog{Target: Target(target.Address), Changes: changes})
 		}
 	}

@@ -1,6 +1,7 @@
 package alert
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -37,8 +38,8 @@ type dueResolve struct {
 	message notify.Message
 }
 
-// repeatResolves queues repeats of the ends among some changes that an address has taken.
-func (e *Evaluator) repeatResolves(to rules.Address, taken []notify.Message) {
+// repeatResolves queues some of a rule's resolves, to be sent after each of the waits in turn.
+func (e *Evaluator) repeatResolves(to rules.Address, rule rules.ID, keys []rules.DedupKey, waits ...time.Duration) {
 	if to.Type != notify.PagerDuty {
 		return
 	}
@@ -46,13 +47,9 @@ func (e *Evaluator) repeatResolves(to rules.Address, taken []notify.Message) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	queue, running := all.waiting[to]
-	for _, m := range taken {
-		resolve, isSafe := m.Resolve()
-		if !isSafe {
-			continue
-		}
-		at := time.Now()
-		for _, wait := range resolveAgainAfter {
+	for _, key := range keys {
+		resolve, at := notify.Resolve(rule, key), time.Now()
+		for _, wait := range waits {
 			at = at.Add(wait)
 			i, _ := slices.BinarySearchFunc(queue, at, func(d dueResolve, at time.Time) int { return d.at.Compare(at) })
 			queue = slices.Insert(queue, i, dueResolve{at, resolve})
@@ -103,9 +100,34 @@ func (r *runner) resumeResolves(rule *rules.Rule) {
 		q := rules.AskRule{ID: r.id, After: rule.Seq - min(rule.Seq, rules.HistoryLength), Limit: rules.HistoryLength}
 		_ = r.read(r.ctx, &q) // without it there are no changes
 		for _, t := range rule.Targets {
-			e.repeatResolves(t.Address, slices.DeleteFunc(notify.Messages(rule, q.Changes), func(m notify.Message) bool {
+			taken := slices.DeleteFunc(notify.Messages(rule, q.Changes), func(m notify.Message) bool {
 				return m.Seq > t.Delivered || !m.IsFor(t) || m.Erased() || m.Happened() < since
-			}))
+			})
+			e.repeatResolves(t.Address, r.id, notify.ResolveKeys(taken), resolveAgainAfter...)
 		}
 	}()
+}
+
+// sendOwedResolves sends some of the resolves that a target is owed from changes that were given up. It returns the wait until the next.
+func (s *sender) sendOwedResolves(target rules.Target) time.Duration {
+	r, e := s.runner, s.runner.directory.evaluator
+	var taken []rules.DedupKey
+	var err error
+	for began := time.Now(); err == nil && len(taken) < len(target.Resolves) && time.Since(began) < noteEvery; {
+		key := target.Resolves[len(taken)]
+		if err = s.try(maxTryTimeout, []notify.Message{notify.Resolve(r.id, key)}); err == nil {
+			taken = append(taken, key)
+		}
+	}
+	if len(taken) > 0 {
+		_, noting := e.append(s.ctx, r.directory.shard, &rules.ResolvesTaken{Rule: r.id, Address: s.address, Keys: taken})
+		err = cmp.Or(err, noting)
+	}
+	if err == nil && len(taken) > 0 {
+		return 0
+	}
+	if wait := notify.RetryAfter(s.address, err); wait > repeatEvery {
+		beat.Sleep(s.ctx, wait-repeatEvery)
+	}
+	return repeatEvery
 }

@@ -14,7 +14,6 @@ import (
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/rules"
 	"github.com/lanternwatch/shardlog/internal/shard"
-	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // A shardAhead has wrong stamps until it is rewound, and is the clock that goes with them.
@@ -70,14 +69,9 @@ func labelsOwedAfterARewind(t *testing.T, ahead time.Duration) (hosts string) {
 
 // RUN2.
 func TestWhatADeadTargetIsOwedIsErasedADayAfterARewind(t *testing.T) {
-	const erased = erasedLabel + erasedLabel
-	if hosts := labelsOwedAfterARewind(t, 0); hosts != erased {
-		t.Fatalf("with true clocks, the history has the labels %q", hosts)
-	}
-	hosts := labelsOwedAfterARewind(t, 8760*time.Hour)
-	isolate.ExpectFailure(t, "RUN2", isolate.Limits{}, func(t *testing.T) {
-		if hosts != erased {
-			t.Errorf("the history has the labels %q", hosts)
+	for _, ahead := range []time.Duration{0, 8760 * time.Hour} {
+		if hosts := labelsOwedAfterARewind(t, ahead); hosts != erasedLabel+erasedLabel {
+			t.Errorf("with clocks %v ahead, the history has the labels %q", ahead, hosts)
 		}
-	})
+	}
 }

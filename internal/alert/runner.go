@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -73,6 +74,8 @@ type runner struct {
 	// latest is the last whole answer to this schedule's query, if the recorded alerts agree with it.
 	latest  *wholeAnswer
 	senders map[rules.Address]*sender
+	// calledAt is when this runner first saw the rule's latest roll call.
+	calledAt time.Time
 	// restored is the first reading, if that needsRetelling, until the first whole answer.
 	restored *rules.Rule
 	// silences are the tenant's, as the directory last read them.
@@ -118,7 +121,7 @@ func (r *runner) start(rule *rules.Rule, peers peerStatus, delay time.Duration) 
 		r.answered, r.unwatched = time.Now(), time.Since(recorded) > r.schedule.unknownAfter()
 	}
 	r.due.Reset(min(delay, r.schedule.every))
-	if !rule.UnknownSilenced { // or else it is due as soon as its silence ends
+	if !rule.IsUnknownWithheld() { // or else it is due as soon as it can be told
 		r.overdue.Reset(time.Until(r.answered.Add(r.schedule.unknownAfter())))
 	}
 }
@@ -162,9 +165,10 @@ func (r *runner) adopt(rule *rules.Rule) {
 	if rule.Error != "" || !r.schedule.runs() {
 		r.setUnrecorded(false)
 	}
-	if rule.UnknownSilenced {
+	if rule.IsUnknownWithheld() {
 		r.overdue.Reset(0)
 	}
+	r.followRollCall(old)
 	r.updateSenders()
 }
 
@@ -338,7 +342,7 @@ func (r *runner) untilNext() time.Duration {
 	for _, a := range r.rule.Alerts {
 		if !a.Firing {
 			wait = min(wait, max(time.Duration(a.Since.Add(r.schedule.hold)-now), minRetry))
-		} else if a.Silenced {
+		} else if a.IsWithheld() {
 			wait = min(wait, max(time.Duration(r.silencesInForce().Until(r.id.Name, a.Labels)-now), minRetry))
 		}
 	}
@@ -362,6 +366,9 @@ func phaseOf(id rules.ID, every uint64) uint64 {
 // returned, and its positions cannot be lower.
 func (r *runner) evaluate(rule *rules.Rule, s *schedule, roundsWhenDue uint64) (*wholeAnswer, error) {
 	e := r.directory.evaluator
+	if e.isWatchdog() {
+		return nil, errNoQueryNode
+	}
 	tenant, ok := r.tenant(rule)
 	if !ok && e.cfg.View.Sync(r.ctx) == nil {
 		tenant, ok = r.tenant(rule) // A new tenant's first rules can come before this node has heard of it.
@@ -402,7 +409,8 @@ func (r *runner) evaluate(rule *rules.Rule, s *schedule, roundsWhenDue uint64) (
 	record.Positions, record.MaxBytes = answer.positions, uint64(tenant.Limits.Get(quota.AlertStateBytes))
 	record.Set, record.Gone = Transition(rule.Alerts, answer.alerts, now, s.hold, restart)
 	record.Set = withReleased(record.Set, rule, answer, silences)
-	if len(record.Set)+len(record.Gone) == 0 && rule.Error == "" {
+	lacksStart := func(a rules.Alert) bool { return a.Firing && a.Start == 0 && e.isAtV4() } // it fired at version 3
+	if len(record.Set)+len(record.Gone) == 0 && rule.Error == "" && !slices.ContainsFunc(rule.Alerts, lacksStart) {
 		return answer, nil
 	}
 	if err := checkCapacityForAlerts(r.ctx, e.cfg.Log, r.directory.shard, record); err != nil {
@@ -443,18 +451,16 @@ func noCapacity(rule *rules.Rule, limit uint64) error {
 
 func (r *runner) newRecord(rule *rules.Rule, s *schedule, now logtypes.Time, queryTime time.Duration) *rules.Evaluation {
 	e := r.directory.evaluator
-	return &rules.Evaluation{
+	record := &rules.Evaluation{
 		Rule: r.id, Version: rule.Version, Now: now, Deadline: now.Add(queryTime + appendTimeout),
 		Labels: s.labelsJSON, Annotations: s.annotationsJSON, KeepUndelivered: true, WithStarts: true,
 		WithValues: notify.QuotesValues(s.annotationsJSON),
 		Muted:      e.cfg.Muted, CapsBacklogs: true,
 	}
-}
-
-// nextOutage names the stretch for which a rule would be unknown next. All nodes that have one reading of it
-// agree, so a notice is about the same as the record that follows. The time tells clusters apart.
-func nextOutage(rule *rules.Rule) uint64 {
-	return xxh3.HashString(fmt.Sprintln(rule.TenantName, cmp.Or(rule.Now, rule.DefinedAt), rule.Seq))
+	if e.isAtV4() {
+		record.NextOutage = rule.UpcomingOutage()
+	}
+	return record
 }
 
 // record appends an evaluation, and then reads the rule again whatever the verdict was.
@@ -475,12 +481,15 @@ func (r *runner) record(record *rules.Evaluation) (shard.Outcome, error) {
 func (r *runner) read(ctx context.Context, q *rules.AskRule) error {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
-	if _, err := shard.AskRules(ctx, r.directory.evaluator.cfg.Log, r.directory.shard, q); err != nil {
+	e := r.directory.evaluator
+	position, err := shard.AskRules(ctx, e.cfg.Log, r.directory.shard, q)
+	if err != nil {
 		return err
 	}
 	if q.Rule == nil {
 		signal(r.directory.wake)
 	} else {
+		e.noteRollback(q.Rule, position)
 		r.install(q.Rule)
 	}
 	return nil
@@ -511,24 +520,24 @@ func (r *runner) checkOverdue() {
 	peers := r.directory.peerStatus()
 	r.mu.Lock()
 	rule, s := r.rule, r.schedule
-	if r.stopped || !s.runs() || rule.Error != "" && !rule.UnknownSilenced {
+	if r.stopped || !s.runs() || rule.Error != "" && !rule.IsUnknownWithheld() {
 		r.mu.Unlock()
 		return
 	}
 	gap := r.gap(s, peers)
-	if rule.UnknownSilenced {
-		gap = r.unknownOnceUnsilenced(s)
+	if rule.IsUnknownWithheld() {
+		gap = r.unknownOnceReleased(s)
 	}
 	r.mu.Unlock()
 
-	if gap != nil && peers.current {
+	if gap != nil && peers.current && r.confirmsGap(rule) {
 		_ = r.recordUnknown(rule, s, gap) // the metric shows a failure, and the timer tries again
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if !r.stopped {
 		wait := time.Until(r.lastAnswered(peers).Add(s.unknownAfter()))
-		if r.rule.UnknownSilenced {
+		if r.rule.IsUnknownWithheld() {
 			wait = 0
 		}
 		r.overdue.Reset(max(time.Second, wait))
@@ -550,7 +559,10 @@ func (r *runner) recordUnknown(rule *rules.Rule, s *schedule, reason error) erro
 	noticed := r.notice != nil && r.notice.sent
 	r.mu.Unlock()
 	record := r.newRecord(rule, s, r.directory.evaluator.clock.now(), 0)
-	record.Error, record.Noticed, record.Outage = describe(reason), noticed, nextOutage(rule)
+	record.Error, record.Noticed, record.Outage = describe(reason), noticed, rule.UpcomingOutage()
+	if record.NextOutage != 0 {
+		record.NextOutage++
+	}
 	err := errSuperseded
 	if !r.directory.peerStatus().isolated { // the log may come back into reach before the peers do
 		// A call that is stuck may not return at its deadline.

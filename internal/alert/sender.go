@@ -24,6 +24,8 @@ const (
 	maxBackoff = 20 * time.Second
 	// giveUpAfter is how long after a change was recorded it is still tried again.
 	giveUpAfter = 24 * time.Hour
+	// giveUpTries is how long a target must also have been seen to fail, since the cluster may have been off for most of that day.
+	giveUpTries = time.Hour
 	// A try's timeout grows, so that a hung receiver is soon tried again and a slow one still served.
 	minTryTimeout = 10 * time.Second
 	maxTryTimeout = 25 * time.Second
@@ -50,6 +52,10 @@ type sender struct {
 	// failedAt is when the last try failed, if it did. expired counts changes that were given up, until that is reported.
 	failedAt time.Time
 	expired  uint64
+	// failingSince is when the tries began to fail, if they do.
+	failingSince time.Time
+	// unresolved has PagerDuty's keys of the ends that were given up, until the log has them.
+	unresolved []rules.DedupKey
 	// told has what it has been told since the last reading that bore that out: see correct.go.
 	told notify.Beliefs
 	// failing says that the last call which was made failed.
@@ -68,7 +74,7 @@ type sender struct {
 
 // hasWork reports whether a target needs a sender.
 func hasWork(rule *rules.Rule, target rules.Target) bool {
-	return target.Delivered < rule.Owed(target) || target.RepeatUntil != 0 || holdsLeases(rule, target)
+	return target.Delivered < rule.Owed(target) || target.RepeatUntil != 0 || len(target.Resolves) > 0 || holdsLeases(rule, target)
 }
 
 // updateSenders starts, wakes and stops senders to match the rule. It needs r.mu.
@@ -126,7 +132,7 @@ func (s *sender) run() {
 			wait = repeatEvery
 		}
 		if target, listed := findTarget(rule, s.address); listed && s.taken >= rule.Owed(target) {
-			wait = s.repeat(rule, target)
+			wait = min(s.repeat(rule, target), s.sendOwedResolves(target))
 		}
 		select {
 		case <-s.ctx.Done():
@@ -218,16 +224,30 @@ func (s *sender) note() error {
 		return nil
 	}
 	d := s.runner.directory
-	record := &rules.Delivered{Rule: s.runner.id, Address: s.address, Seq: s.taken}
-	if s.address.Type == notify.Alertmanager {
-		record.RepeatFor, record.Now = endsOwedFor, d.evaluator.clock.now()
-	}
-	_, err := d.evaluator.append(s.ctx, d.shard, record)
+	_, err := d.evaluator.append(s.ctx, d.shard, d.evaluator.delivered(s.runner.id, s.address, s.taken, s.unresolved))
 	s.lastNoted = time.Now()
 	if err == nil {
-		s.noted = s.taken
+		s.noted, s.unresolved = s.taken, nil
 	}
 	return err
+}
+
+// delivered returns the record that takes an address past some changes, and keeps what it is owed of their ends.
+func (e *Evaluator) delivered(rule rules.ID, to rules.Address, through uint64, unresolved []rules.DedupKey) *rules.Delivered {
+	record := &rules.Delivered{Rule: rule, Address: to, Seq: through, Unresolved: unresolved}
+	if to.Type == notify.Alertmanager {
+		record.RepeatFor, record.Now = endsOwedFor, e.clock.now()
+	}
+	return record
+}
+
+// giveUp passes over a batch. PagerDuty stays owed its ends.
+func (s *sender) giveUp(batch []notify.Message) {
+	var keys []rules.DedupKey
+	if s.address.Type == notify.PagerDuty && s.runner.directory.evaluator.isAtV4() {
+		keys = notify.ResolveKeys(batch)
+	}
+	s.unresolved, s.expired = append(s.unresolved, keys...), s.expired+uint64(len(batch)-len(keys))
 }
 
 // deliver tries until the address takes a batch, or it is too old. It returns false if the
@@ -238,10 +258,13 @@ func (s *sender) deliver(batch []notify.Message) bool {
 		s.noteProblem(errMuted)
 		return false
 	}
-	expired := func() bool { return e.clock.now() > batch[len(batch)-1].Happened().Add(giveUpAfter) }
+	expired := func() bool {
+		isOld := e.clock.now() > batch[len(batch)-1].Happened().Add(giveUpAfter)
+		return isOld && !s.failingSince.IsZero() && time.Since(s.failingSince) >= giveUpTries
+	}
 	// A receiver that hangs would take longer to refuse its old changes than new ones take to come.
 	if expired() && time.Since(s.failedAt) < maxBackoff {
-		s.expired += uint64(len(batch))
+		s.giveUp(batch)
 		return true
 	}
 	for backoff := minBackoff; s.ctx.Err() == nil; backoff = min(2*backoff, maxBackoff) {
@@ -260,13 +283,16 @@ func (s *sender) deliver(batch []notify.Message) bool {
 			s.told.Add(s.address.Type, slices.DeleteFunc(slices.Clone(batch), func(m notify.Message) bool { return err != nil && m.IsEnd() })...)
 		}
 		if err == nil {
-			e.repeatResolves(s.address, batch)
-			s.failedAt = time.Time{}
+			e.repeatResolves(s.address, s.runner.id, notify.ResolveKeys(batch), resolveAgainAfter...)
+			s.failedAt, s.failingSince = time.Time{}, time.Time{}
 			return true
 		}
 		s.failedAt = time.Now()
+		if s.failingSince.IsZero() {
+			s.failingSince = began
+		}
 		if expired() && s.ctx.Err() == nil {
-			s.expired += uint64(len(batch))
+			s.giveUp(batch)
 			return true
 		}
 		s.slow = s.slow || time.Since(began) >= timeout

@@ -90,26 +90,19 @@ func (d *directory) stepDown() {
 	d.standby, d.coveredAt, d.unanswered = false, 0, nil
 }
 
+// tenantsShards lists each tenant's directory shard.
+func (e *Evaluator) tenantsShards() (shards []logtypes.Shard) {
+	for _, id := range e.cfg.View.TenantIDs(0) {
+		shards = append(shards, e.cfg.Layout.Directory(id))
+	}
+	return shards
+}
+
 // watchForOrphans works until ctx ends.
 func (e *Evaluator) watchForOrphans(ctx context.Context) {
-	shards := func() (shards []logtypes.Shard) {
-		for _, id := range e.cfg.View.TenantIDs(0) {
-			shards = append(shards, e.cfg.Layout.Directory(id))
-		}
-		return shards
-	}
 	for beat.Sleep(ctx, watchEvery) {
-		living := map[string]bool{e.cfg.Name: true}
-		lives := func(n *place.Node) bool {
-			if _, known := living[n.Name]; !known {
-				ctx, cancel := context.WithTimeout(ctx, silentAfter)
-				defer cancel()
-				_, err := call[map[logtypes.Shard]heartbeat](ctx, e.cfg.Peers, n, methodHeartbeat, []logtypes.Shard{})
-				living[n.Name] = err == nil
-			}
-			return living[n.Name]
-		}
-		for _, s := range e.cfg.Peers.orphans(e.cfg.Name, lives, shards) {
+		lives := e.cfg.Peers.liveness(ctx, e.cfg.Name)
+		for _, s := range e.cfg.Peers.orphans(e.cfg.Name, lives, e.tenantsShards) {
 			e.standIns.needed.Store(s, time.Now())
 			e.follow(s)
 		}

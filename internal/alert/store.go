@@ -274,6 +274,7 @@ func (s *Store) replacement(ctx context.Context, by control.Grant, id rules.ID, 
 		return nil, err
 	}
 	record := &rules.PutRule{Rule: id, TenantName: by.Tenant.Name, Seen: seen, Definition: stored, Addresses: d.addresses(), Load: d.load(), KeepsEnds: true}
+	record.TellsTargets = s.ClusterVersion() >= version.V4
 	err = checkUsage(by.Tenant.Limits, &q, record)
 	if err == nil && old.Paused && !d.Paused {
 		record.Resumed, err = s.now(ctx)

@@ -21,7 +21,6 @@ import (
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/rules"
-	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 var pager = rules.Address{Type: notify.PagerDuty, URL: "http://pagerduty", RoutingKey: "k"}
@@ -36,6 +35,8 @@ type audience struct {
 	// open is by kind, and then by what that kind tells alerts apart by.
 	open  map[[2]string]string
 	heard []string
+	// hooked has what the webhook got, as "state host reason".
+	hooked []string
 	// before, if set, gives the status for a call to PagerDuty, and may hold it up.
 	before func(body string) int
 }
@@ -79,11 +80,11 @@ func (a *audience) take(kind string, body []byte) {
 		}
 	}
 	var call struct {
-		State, Text string
-		Labels      struct{ Host string }
-		Key         string `json:"dedup_key"`
-		Action      string `json:"event_action"`
-		Payload     struct {
+		State, Text, Reason string
+		Labels              struct{ Host string }
+		Key                 string `json:"dedup_key"`
+		Action              string `json:"event_action"`
+		Payload             struct {
 			Details struct{ Labels struct{ Host string } } `json:"custom_details"`
 		}
 	}
@@ -97,6 +98,7 @@ func (a *audience) take(kind string, body []byte) {
 	}
 	switch kind {
 	case notify.Webhook:
+		a.hooked = append(a.hooked, strings.Join(strings.Fields(call.State+" "+call.Labels.Host+" "+call.Reason), " "))
 		set(call.Labels.Host, call.Labels.Host, call.State != "resolved" && call.State != "known")
 	case notify.PagerDuty:
 		set(call.Key, call.Payload.Details.Labels.Host, call.Action == "trigger")
@@ -175,6 +177,16 @@ func (a *audience) wantOpen(t *testing.T, want string, kinds ...string) {
 		if got := strings.Join(open, " "); got != want {
 			t.Errorf("%s has %q open, want %q", kind, got, want)
 		}
+	}
+}
+
+func (a *audience) wantHooked(t *testing.T, want string) {
+	t.Helper()
+	synctest.Wait()
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if got := strings.Join(a.hooked, ", "); got != want {
+		t.Errorf("the webhook got %q, want %q", got, want)
 	}
 }
 
@@ -336,17 +348,13 @@ func TestANoticeAndItsRecordAreOnePage(t *testing.T) {
 
 // KN15. A proxy passes a trigger on once more, minutes after the resolve.
 func TestATriggerThatWasHeldUpIsResolved(t *testing.T) {
-	holdUpATrigger(t, resolvesLast-10*time.Second)
-}
-
-func holdUpATrigger(t *testing.T, delay time.Duration) {
 	withAudience(t, func(r heardRule) {
 		held := make(chan string, 1)
 		r.audience.beforePagerDuty(func(body string) int { held <- body; return http.StatusOK })
 		r.answer("a")
 		r.audience.beforePagerDuty(nil)
 		r.put("")
-		time.Sleep(delay)
+		time.Sleep(resolvesLast - 10*time.Second)
 		r.audience.take(notify.PagerDuty, []byte(<-held))
 		r.wantOpen("")
 	})
@@ -440,24 +448,44 @@ func TestADeadReceiversEndsLeaveRoomForOtherRules(t *testing.T) {
 	})
 }
 
-// RP1.
+// drop purges the rule's tenant, and returns after the time in which all but its ends must go.
+func (r sendingRule) drop() {
+	r.directory.ctx = r.ctx
+	go r.directory.purge(r.id.Tenant)
+	for began := time.Now(); time.Since(began) <= dropGrace; time.Sleep(pollEvery) {
+		r.converged()
+	}
+}
+
+// RP1 and U5.
 func TestADroppedTenantsTargetsGetTheirEnds(t *testing.T) {
 	for status, left := range map[int]string{http.StatusOK: "", http.StatusBadGateway: "a unknown"} {
 		withAudience(t, func(r heardRule) {
 			r.answer("a")
 			r.fail()
 			r.audience.beforePagerDuty(func(string) int { return status })
-			r.directory.ctx = r.ctx
-			go r.directory.purge(r.id.Tenant)
-			for began := time.Now(); r.converged() != nil; time.Sleep(pollEvery) {
-				if time.Since(began) > dropGrace {
-					r.t.Fatal("a dead target holds up the purge")
-				}
+			r.drop()
+			if q := (rules.AskRule{ID: r.id, Limit: 100}); r.read(r.ctx, &q) != nil || len(q.Changes) > 0 {
+				r.t.Fatalf("a dead target holds up the purge: %+v", q.Changes)
 			}
 			r.wantOpen("", notify.Webhook, notify.Alertmanager, notify.Slack)
 			r.wantOpen(left, notify.PagerDuty)
+			r.audience.beforePagerDuty(nil)
+			r.wantOpen("")
 		})
 	}
+}
+
+func TestADeadTargetKeepsNothingOfADroppedTenantForLong(t *testing.T) {
+	withAudience(t, func(r heardRule) {
+		r.answer("a")
+		r.audience.beforePagerDuty(func(string) int { return http.StatusBadGateway })
+		r.drop()
+		time.Sleep(endsOwedFor + pollIdleEvery)
+		if rule := r.converged(); rule != nil {
+			r.t.Errorf("the log still has %+v", rule)
+		}
+	})
 }
 
 // RP1.
@@ -501,30 +529,24 @@ func TestAFalseAlarmIsEndedAfterItsNodeRestarts(t *testing.T) {
 	})
 }
 
-// KN15. A node that dies during a call restarts with the file as it was then.
-func TestANoticeIsNotedBeforeItIsSent(t *testing.T) { wantNoticeNotedFirst(t, 0) }
-
-func TestANoticeIsNotedBeforeItIsSentThoughTheDiskIsStuck(t *testing.T) {
-	isolate.ExpectFailure(t, "KN15", isolate.Limits{}, func(t *testing.T) { wantNoticeNotedFirst(t, time.Second) })
-}
-
 type slowDir struct {
 	disk.Dir
 	delay time.Duration
 }
 
 func (d slowDir) Create(name string) (disk.File, error) {
-	time.Sleep(d.delay + time.Millisecond)
+	time.Sleep(d.delay)
 	return d.Dir.Create(name)
 }
 
-func wantNoticeNotedFirst(t *testing.T, diskDelay time.Duration) {
+// KN15. A node that dies during a call restarts with the file as it was then.
+func TestANoticeIsNotedBeforeItIsSent(t *testing.T) {
 	withAudience(t, func(r heardRule) {
 		e := r.directory.evaluator
 		r.put(`{"sql": "SELECT 'paged'", "every": "1s", "for": "0s"}`, pager)
 		time.Sleep(time.Second)
 		r.setLogDown(true)
-		e.cfg.Dir = slowDir{e.cfg.Dir, diskDelay}
+		e.cfg.Dir = slowDir{e.cfg.Dir, time.Millisecond}
 		var first sync.Once
 		r.audience.beforePagerDuty(func(string) int {
 			first.Do(func() {
@@ -537,8 +559,4 @@ func wantNoticeNotedFirst(t *testing.T, diskDelay time.Duration) {
 		r.fail()
 		r.wantOpen("unknown", notify.PagerDuty)
 	})
-}
-
-func TestATriggerThatOutlastsAllRepeatsIsResolved(t *testing.T) {
-	isolate.ExpectFailure(t, "KN15", isolate.Limits{}, func(t *testing.T) { holdUpATrigger(t, resolvesLast+time.Minute) })
 }

@@ -48,18 +48,28 @@ func (n *node) alertStore(queryNodes *rpc.Pool) *alert.Store {
 
 func (n *node) evaluateAlerts(queries alert.Queries, server *rpc.Server, queryNodes *rpc.Pool) {
 	n.api.Alerts = n.alertStore(queryNodes)
-	notifier := notify.NewClient(n.notifyPolicy)
-	notifier.PublicURL = n.site.PublicURL
-	notifier.Sender = notify.SenderOf(n.file.ID)
 	if n.file.MuteAlerts {
 		n.logger.Warn("alerts are muted: rules are evaluated, and nobody is notified")
 	}
-	n.closers = append(n.closers, notifier.Close)
-	evaluator := alert.NewEvaluator(alert.Config{
-		Name: n.self.Name, Log: n.log, Layout: n.layout(), View: n.view, Peers: n.api.Alerts.Peers,
-		Server: server, Queries: queries, Notifier: notifier, Clock: n.clock, Hurry: n.file.Hurry, Dir: n.dir, Cordoned: n.cordoned,
-		Muted: n.file.MuteAlerts, ClusterVersion: n.view.ClusterVersion,
-	}, n.logger, n.metrics)
-	n.tasks = append(n.tasks, evaluator.Run)
+	evaluator := n.runEvaluator(alert.Config{Server: server, Queries: queries, Dir: n.dir, Cordoned: n.cordoned})
 	n.handovers = append(n.handovers, evaluator.Leave)
+}
+
+// watchQueryNodes has an ingest node tell rules' targets when no query node runs. server is nil if the node has no RPC port.
+func (n *node) watchQueryNodes(server *rpc.Server, pool *rpc.Pool) {
+	watchdogs := alert.NewPeers(pool, ingestMembers.founders(n.file))
+	ingestMembers.watch(n, watchdogs.SetMembers)
+	n.runEvaluator(alert.Config{Server: server, Watchdogs: watchdogs})
+}
+
+// runEvaluator fills in what the roles' evaluators have in common.
+func (n *node) runEvaluator(cfg alert.Config) *alert.Evaluator {
+	cfg.Notifier = notify.NewClient(n.notifyPolicy)
+	cfg.Notifier.PublicURL, cfg.Notifier.Sender = n.site.PublicURL, notify.SenderOf(n.file.ID)
+	n.closers = append(n.closers, cfg.Notifier.Close)
+	cfg.Name, cfg.Log, cfg.Layout, cfg.View, cfg.Peers = n.self.Name, n.log, n.layout(), n.view, n.api.Alerts.Peers
+	cfg.Clock, cfg.Hurry, cfg.Muted, cfg.ClusterVersion = n.clock, n.file.Hurry, n.file.MuteAlerts, n.view.ClusterVersion
+	evaluator := alert.NewEvaluator(cfg, n.logger, n.metrics)
+	n.tasks = append(n.tasks, evaluator.Run)
+	return evaluator
 }

@@ -31,18 +31,23 @@ func (m *Machine) update(at Entry, t *tenantState, rule *ruleState, change func(
 	for i := range rule.Targets {
 		rule.Targets[i].passOver(rule.Seq)
 	}
-	rule.Targets = slices.DeleteFunc(rule.Targets, func(target Target) bool { return target.hasTakenAll() && target.RepeatUntil == 0 })
+	rule.Targets = slices.DeleteFunc(rule.Targets, func(target Target) bool { return target.hasTakenAll() && !target.OnlyOwedRepeats() })
 	if rule.Deleted() && len(rule.Targets) == 0 {
 		delete(t.rules, rule.ID.Name)
 		t.removed, t.removedSeq = at.Position, max(t.removedSeq, rule.Seq)
 		return
 	}
-	if !rule.owesEnds() {
-		rule.ends, rule.endBytes = nil, 0
-	}
-	rule.forget(min(rule.beforeHistory(), rule.BeforeBacklog()), rule.awaitedEnds())
+	rule.dropUnowed()
 	lazymap.Put(&t.rules, rule.ID.Name, rule)
 	t.add(rule)
+}
+
+// dropUnowed drops the ends and the changes that neither a target nor the history needs.
+func (r *ruleState) dropUnowed() {
+	if !r.owesEnds() {
+		r.ends, r.endBytes = nil, 0
+	}
+	r.forget(min(r.beforeHistory(), r.BeforeBacklog()), r.awaitedEnds())
 }
 
 // admits reports whether a tenant has room for an evaluation that adds some bytes to a rule.
@@ -128,6 +133,9 @@ func (r *PutRule) judge(m *Machine, at Entry) Outcome {
 		return Late
 	}
 	m.update(at, t, rule, func() {
+		if r.TellsTargets {
+			rule.NoteRollback(at.Position)
+		}
 		rule.TenantName, rule.Definition, rule.Load = r.TenantName, r.Definition, r.Load
 		rule.Defined, rule.DefinedAt, rule.Version = at.Position, at.Time, at.Position
 		if rule.Deleted() {
@@ -138,7 +146,13 @@ func (r *PutRule) judge(m *Machine, at Entry) Outcome {
 				rule.Alerts[i].Since = r.Resumed
 			}
 		}
-		rule.retarget(r.Addresses, r.KeepsEnds)
+		added := rule.retarget(r.Addresses, r.KeepsEnds)
+		if r.TellsTargets && len(added) > 0 {
+			for _, address := range added {
+				rule.target(address).Added = at.Position
+			}
+			rule.markUntold(at.Position)
+		}
 	})
 	t.audit(at, RuleObject, r.Rule.Name, r.Definition == "")
 	return Applied
@@ -160,12 +174,12 @@ func (r *ruleState) resolveAll(at Entry, withStarts bool) {
 	}
 	r.record(set)
 	r.HistoryAfter = r.Seq
-	r.Alerts, r.Error, r.UnknownSilenced, r.Now, r.Positions = nil, "", false, 0, nil
+	r.Alerts, r.Error, r.UnknownSilenced, r.UnknownUntold, r.Now, r.Positions = nil, "", false, 0, 0, nil
 }
 
 // retarget starts new addresses at the next change, and ends those that are left out
-// at the latest.
-func (r *Rule) retarget(addresses []Address, keepsEnds bool) {
+// at the latest. It returns the addresses that were not listed before.
+func (r *Rule) retarget(addresses []Address, keepsEnds bool) (added []Address) {
 	for i := range r.Targets {
 		target := &r.Targets[i]
 		listed := slices.Contains(addresses, target.Address)
@@ -174,6 +188,8 @@ func (r *Rule) retarget(addresses []Address, keepsEnds bool) {
 		}
 		if !target.Removed {
 			target.Until = r.Seq
+		} else if listed {
+			added = append(added, target.Address)
 		}
 		if listed {
 			target.Awaited = nil
@@ -184,11 +200,12 @@ func (r *Rule) retarget(addresses []Address, keepsEnds bool) {
 	}
 	for _, address := range addresses {
 		if !slices.ContainsFunc(r.Targets, func(t Target) bool { return t.Address == address }) {
-			r.Targets = append(r.Targets, Target{Address: address, Delivered: r.Seq})
+			r.Targets, added = append(r.Targets, Target{Address: address, Delivered: r.Seq}), append(added, address)
 		}
 	}
 	r.dropExcess(Target.OnlyOwedRepeats)
 	r.dropExcess(func(t Target) bool { return t.Removed })
+	return added
 }
 
 // HasRoomFor reports whether the rule can take some addresses and give up no target. It may be nil.
@@ -218,41 +235,62 @@ func (r *Evaluation) judge(m *Machine, at Entry) Outcome {
 	if at.Time > r.Deadline {
 		return Stale
 	}
-	set := ChangeSet{Recorded: at.Time, Now: r.Now, Positions: r.Positions, Annotations: r.Annotations, Error: r.Error}
-	if r.Erasure {
-		alerts, ends, _ := r.ApplyTo(rule.Alerts) // only Set can be refused
-		rule.addStarts(ends)
-		set.Changes, set.Erasure, set.during = ends, true, rule.outage()
-		m.update(at, t, rule, func() {
-			rule.Version, rule.Alerts = at.Position, alerts
-			rule.record(set)
-		})
-		return Applied
+	// next is the rule as the record leaves it. It shares its targets with the state, and changes none.
+	next := rule.Rule
+	if r.NextOutage != 0 {
+		next.NoteRollback(at.Position)
+		next.NextOutage = r.NextOutage
 	}
+	next.Version = at.Position
+	set := ChangeSet{Recorded: at.Time, Now: r.Now, Positions: r.Positions, Annotations: r.Annotations, Error: r.Error}
 	now, silences := max(r.Now, at.Time), t.silences
 	if r.Muted {
 		silences = Muting
 	}
-	if r.Error != "" {
-		silenced := !r.Noticed && silences.Until(r.Rule.Name, r.Labels) > now
-		if rule.Error != "" && (silenced || !rule.UnknownSilenced) {
-			return Stale
-		}
-		// Not held to the quota, since this is how a rule says that it has met it.
-		set.Changes = []Change{{State: Unknown, Labels: r.Labels, Silenced: silenced, Released: rule.UnknownSilenced, Outage: r.Outage}}
-		m.update(at, t, rule, func() {
-			rule.Version, rule.Error, rule.UnknownLabels, rule.UnknownSilenced = at.Position, r.Error, r.Labels, silenced
-			rule.record(set)
-		})
-		return Applied
+	outcome := Applied
+	switch {
+	case r.Erasure:
+		next.Alerts, set.Changes, _ = r.ApplyTo(next.Alerts) // only Set can be refused
+		rule.addStarts(set.Changes)
+		set.Erasure, set.Unverified, set.during = true, r.Unverified, rule.outage()
+	case r.Error != "":
+		outcome = r.judgeUnknown(rule, &next, &set, !r.Noticed && silences.Until(r.Rule.Name, r.Labels) > now)
+	default:
+		outcome = r.judgeAnswer(t, rule, &next, &set, silences, now)
 	}
+	if outcome != Applied {
+		return outcome
+	}
+	m.update(at, t, rule, func() {
+		rule.Rule = next
+		rule.record(set)
+	})
+	return Applied
+}
+
+// judgeUnknown fills in next and set. It is not held to the quota, since this is how a rule says that it has met it.
+func (r *Evaluation) judgeUnknown(rule *ruleState, next *Rule, set *ChangeSet, silenced bool) Outcome {
+	if next.Error != "" && (silenced || !next.IsUnknownWithheld()) {
+		return Stale
+	}
+	change := Change{State: Unknown, Labels: r.Labels, Silenced: silenced, Released: next.IsUnknownWithheld(), Outage: r.Outage}
+	if next.UnknownUntold != 0 { // it is the stretch that the other targets know
+		change.For, change.Labels, change.Start, change.Outage = next.UnknownUntold, next.UnknownLabels, rule.outage().start, rule.outage().name
+	}
+	set.Changes = []Change{change}
+	next.Error, next.UnknownLabels, next.UnknownSilenced, next.UnknownUntold = r.Error, change.Labels, silenced, 0
+	return Applied
+}
+
+// judgeAnswer fills in next and set.
+func (r *Evaluation) judgeAnswer(t *tenantState, rule *ruleState, next *Rule, set *ChangeSet, silences Silences, now logtypes.Time) Outcome {
 	if goesBack(rule.Positions, r.Positions) {
 		return Stale
 	}
 	if rule.Error != "" {
 		set.Changes = []Change{{State: Known, Labels: rule.UnknownLabels, Silenced: rule.UnknownSilenced}}
 	}
-	alerts, changes, ok := r.ApplyTo(rule.Alerts)
+	alerts, changes, ok := r.ApplyTo(next.Alerts)
 	if !ok {
 		return Stale
 	}
@@ -267,11 +305,12 @@ func (r *Evaluation) judge(m *Machine, at Entry) Outcome {
 	if !t.admits(r, rule, grow) {
 		return OverQuota
 	}
-	m.update(at, t, rule, func() {
-		rule.Version, rule.Error, rule.Now, rule.Positions, rule.Alerts = at.Position, "", r.Now, r.Positions, alerts
-		rule.UnknownSilenced = false
-		rule.record(set)
-	})
+	for i, a := range alerts {
+		if a.Firing && r.NextOutage != 0 {
+			alerts[i].Start = a.Started()
+		}
+	}
+	next.Error, next.UnknownSilenced, next.UnknownUntold, next.Now, next.Positions, next.Alerts = "", false, 0, r.Now, r.Positions, alerts
 	return Applied
 }
 
@@ -309,7 +348,7 @@ func (r *Evaluation) ApplyTo(before []Alert) (after []Alert, changes []Change, o
 		case replaced && r.OnlyValues:
 			a.Latest = r.Set[i].Latest
 			after = append(after, a)
-		case a.Firing && replaced && (!a.Silenced || !r.Set[i].Firing):
+		case a.Firing && replaced && (!a.IsWithheld() || !r.Set[i].Firing):
 			return nil, nil, false
 		case a.Firing && gone && !replaced:
 			end := Change{State: Resolved, Labels: a.Labels, Silenced: a.Silenced}
@@ -326,11 +365,14 @@ func (r *Evaluation) ApplyTo(before []Alert) (after []Alert, changes []Change, o
 	}
 	for _, a := range r.Set {
 		change := Change{State: Firing, Labels: a.Labels, Values: a.Values}
-		if i, known := FindAlert(before, a.Labels); known && before[i].Silenced {
-			a.Since = before[i].Since
-			change.Released, change.Start = true, a.Since
+		if i, known := FindAlert(before, a.Labels); known && before[i].IsWithheld() {
+			a.Since, a.Start = before[i].Since, before[i].Start
+			change.Released, change.Start, change.For = true, a.Started(), before[i].Untold
+			if change.For != 0 {
+				a.Values = before[i].Values // which its end quotes
+			}
 		}
-		a.Silenced = false
+		a.Silenced, a.Untold = false, 0
 		after = append(after, a)
 		if a.Firing {
 			changes = append(changes, change)
@@ -354,7 +396,7 @@ func (r *Delivered) judge(m *Machine, at Entry) Outcome {
 		if r.RepeatFor > 0 {
 			rule.oweEnds(target, r.Seq, max(r.Now, at.Time).Add(r.RepeatFor))
 		}
-		target.Delivered = r.Seq
+		target.Delivered, target.Resolves = r.Seq, append(target.Resolves, r.Unresolved...)
 	})
 	return Applied
 }
@@ -382,10 +424,23 @@ func (r *PutDashboard) judge(m *Machine, at Entry) Outcome {
 	return Applied
 }
 
-func (r *PurgeTenant) judge(m *Machine, _ Entry) Outcome {
-	if m.tenants[r.Tenant] == nil {
+func (r *PurgeTenant) judge(m *Machine, at Entry) Outcome {
+	t := m.tenants[r.Tenant]
+	if t == nil {
 		return Stale
 	}
-	delete(m.tenants, r.Tenant)
+	left := &tenantState{touched: at.Position, removed: at.Position, removedSeq: t.removedSeq, silencesTouched: at.Position}
+	for name, rule := range t.rules {
+		rule.Targets = slices.DeleteFunc(rule.Targets, func(target Target) bool { return !target.OnlyOwedRepeats() })
+		if r.KeepsEnds && rule.Deleted() && len(rule.Targets) > 0 {
+			rule.dropUnowed()
+			lazymap.Put(&left.rules, name, rule)
+			left.add(rule)
+		}
+	}
+	m.tenants[r.Tenant] = left
+	if len(left.rules) == 0 {
+		delete(m.tenants, r.Tenant)
+	}
 	return Applied
 }

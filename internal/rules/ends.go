@@ -41,9 +41,9 @@ func codeEnd(c *codec.Codec, e *End) {
 	codec.Signed(c, &e.Until)
 }
 
-// OnlyOwedRepeats reports whether a target is owed no more changes, and stays only until RepeatUntil.
+// OnlyOwedRepeats reports whether a target is owed no more changes, and stays only until RepeatUntil or for its Resolves.
 func (t Target) OnlyOwedRepeats() bool {
-	return t.hasTakenAll() && t.RepeatUntil != 0
+	return t.hasTakenAll() && (t.RepeatUntil != 0 || len(t.Resolves) > 0)
 }
 
 func (r *Rule) owesEnds() bool {

@@ -26,6 +26,12 @@ const (
 	tagOnlyValues        codec.Tag = 225
 	tagUntold            codec.Tag = 226
 	tagRetold            codec.Tag = 227
+
+	tagTellsTargets   codec.Tag = 206
+	tagNextOutage     codec.Tag = 207
+	tagUnverified     codec.Tag = 208
+	tagUnresolved     codec.Tag = 209
+	tagPurgeKeepsEnds codec.Tag = 210
 )
 
 func (r *PutRule) Code(c *codec.Codec, call []codec.Section) {
@@ -37,7 +43,8 @@ func (r *PutRule) Code(c *codec.Codec, call []codec.Section) {
 	codec.Number(c, &r.Load)
 	c.Require(len(r.Addresses) <= maxTargets && (r.Definition != "" || len(r.Addresses) == 0))
 	resumed := codec.Optional(tagResumed, r.Resumed != 0, func(c *codec.Codec) { codec.Signed(c, &r.Resumed) })
-	c.Sections(append(call, codec.FlagSection(tagWithStarts, &r.WithStarts), resumed, codec.FlagSection(tagKeepsEnds, &r.KeepsEnds))...)
+	c.Sections(append(call, codec.FlagSection(tagWithStarts, &r.WithStarts), resumed,
+		codec.FlagSection(tagTellsTargets, &r.TellsTargets), codec.FlagSection(tagKeepsEnds, &r.KeepsEnds))...)
 }
 
 func (r *Evaluation) Code(c *codec.Codec, _ []codec.Section) {
@@ -54,6 +61,8 @@ func (r *Evaluation) Code(c *codec.Codec, _ []codec.Section) {
 	codec.Number(c, &r.MaxBytes)
 	c.Sections(codec.FlagSection(tagKeepUndelivered, &r.KeepUndelivered), codec.FlagSection(tagWithStarts, &r.WithStarts),
 		codec.FlagSection(tagWithValues, &r.WithValues), codec.FlagSection(tagNoticed, &r.Noticed),
+		codec.Optional(tagNextOutage, r.NextOutage != 0, func(c *codec.Codec) { codec.Number(c, &r.NextOutage) }),
+		codec.FlagSection(tagUnverified, &r.Unverified),
 		codec.Optional(tagOutage, r.Outage != 0, func(c *codec.Codec) { codec.Number(c, &r.Outage) }),
 		codec.FlagSection(tagMuted, &r.Muted), codec.FlagSection(tagCapsBacklogs, &r.CapsBacklogs),
 		codec.FlagSection(tagErasure, &r.Erasure), codec.FlagSection(tagOnlyValues, &r.OnlyValues))
@@ -69,7 +78,7 @@ func (r *Delivered) Code(c *codec.Codec, _ []codec.Section) {
 	c.Sections(codec.Optional(tagRepeatFor, r.RepeatFor != 0, func(c *codec.Codec) {
 		codec.Signed(c, &r.RepeatFor)
 		codec.Signed(c, &r.Now)
-	}))
+	}), codec.Optional(tagUnresolved, len(r.Unresolved) > 0, func(c *codec.Codec) { codeDedupKeys(c, &r.Unresolved) }))
 }
 
 func (r *PutDashboard) Code(c *codec.Codec, call []codec.Section) {
@@ -80,7 +89,10 @@ func (r *PutDashboard) Code(c *codec.Codec, call []codec.Section) {
 	c.Sections(call...)
 }
 
-func (r *PurgeTenant) Code(c *codec.Codec, _ []codec.Section) { codec.Number(c, &r.Tenant) }
+func (r *PurgeTenant) Code(c *codec.Codec, _ []codec.Section) {
+	codec.Number(c, &r.Tenant)
+	c.Sections(codec.FlagSection(tagPurgeKeepsEnds, &r.KeepsEnds))
+}
 
 func (id *ID) code(c *codec.Codec) {
 	codec.Number(c, &id.Tenant)
@@ -125,10 +137,16 @@ func codeAlerts(c *codec.Codec, alerts *[]Alert) {
 		c.Text(&a.Labels)
 		c.Text(&a.Values)
 		codec.Signed(c, &a.Since)
-		hasLatest := a.Latest != ""
-		codeFlags(c, &a.Firing, &a.Silenced, &hasLatest)
+		hasLatest, hasUntold, hasStart := a.Latest != "", a.Untold != 0, a.Start != 0
+		codeFlags(c, &a.Firing, &a.Silenced, &hasLatest, &hasUntold, &hasStart)
 		if hasLatest {
 			c.Text(&a.Latest)
+		}
+		if hasUntold {
+			codec.Number(c, &a.Untold)
+		}
+		if hasStart {
+			codec.Signed(c, &a.Start)
 		}
 	})
 	for i := 1; c.Decoding() && i < len(*alerts); i++ {
@@ -158,12 +176,23 @@ func codeRule(c *codec.Codec, r *Rule) {
 // codeAnsweredRule refuses to decode a rule that is broken.
 func codeAnsweredRule(c *codec.Codec, r *Rule) {
 	codeRule(c, r)
-	hasOutage := r.Outage != 0
-	codeFlags(c, &r.UnknownSilenced, &hasOutage, &r.Untold)
+	hasOutage, hasV4 := r.Outage != 0, r.hasV4Fields()
+	codeFlags(c, &r.UnknownSilenced, &hasOutage, &r.Untold, &hasV4)
 	if hasOutage {
 		codec.Number(c, &r.Outage)
 	}
+	if hasV4 {
+		r.codeV4Fields(c)
+	}
 	c.Require(!c.Decoding() || r.check() == nil)
+}
+
+func (r *Rule) hasV4Fields() bool { return r.UnknownUntold != 0 || r.NextOutage != 0 || r.RollCalls != 0 }
+
+func (r *Rule) codeV4Fields(c *codec.Codec) {
+	codec.Number(c, &r.UnknownUntold)
+	codec.Number(c, &r.NextOutage)
+	codec.Number(c, &r.RollCalls)
 }
 
 func codeOptionalRule(c *codec.Codec, p **Rule) {
@@ -178,7 +207,8 @@ func codeTarget(c *codec.Codec, t *Target) {
 	codeAddress(c, &t.Address)
 	codec.Number(c, &t.Delivered)
 	hasRepeatUntil, hasFirstEnd, hasAwaited := t.RepeatUntil != 0, t.FirstEnd != 0, len(t.Awaited) > 0
-	codeFlags(c, &t.Removed, &hasRepeatUntil, &hasFirstEnd, &hasAwaited)
+	hasAdded, hasResolves := t.Added != 0, len(t.Resolves) > 0
+	codeFlags(c, &t.Removed, &hasRepeatUntil, &hasFirstEnd, &hasAwaited, &hasAdded, &hasResolves)
 	codec.Number(c, &t.Until)
 	if hasRepeatUntil {
 		codec.Signed(c, &t.RepeatUntil)
@@ -192,11 +222,20 @@ func codeTarget(c *codec.Codec, t *Target) {
 			codec.Number(c, &a.Seq)
 		})
 	}
+	if hasAdded {
+		codec.Number(c, &t.Added)
+	}
+	if hasResolves {
+		codeDedupKeys(c, &t.Resolves)
+	}
 }
 
 func codeChange(c *codec.Codec, change *Change) {
-	const released, silenced, hasStart, hasOutage = 16, 32, 64, 128
+	const hasFor, released, silenced, hasStart, hasOutage = 8, 16, 32, 64, 128
 	state := change.State
+	if change.For != 0 {
+		state |= hasFor
+	}
 	if change.Outage != 0 {
 		state |= hasOutage
 	}
@@ -211,7 +250,7 @@ func codeChange(c *codec.Codec, change *Change) {
 	}
 	codec.Number(c, &state)
 	if c.Decoding() {
-		change.State, change.Silenced, change.Released = state&^(released|silenced|hasStart|hasOutage), state&silenced != 0, state&released != 0
+		change.State, change.Silenced, change.Released = state&(hasFor-1), state&silenced != 0, state&released != 0
 	}
 	c.Require(change.State < changeStates)
 	c.Text(&change.Labels)
@@ -222,6 +261,9 @@ func codeChange(c *codec.Codec, change *Change) {
 	if state&hasOutage != 0 {
 		codec.Number(c, &change.Outage)
 	}
+	if state&hasFor != 0 {
+		codec.Number(c, &change.For)
+	}
 }
 
 func codeChangeSet(c *codec.Codec, s *ChangeSet) {
@@ -231,7 +273,7 @@ func codeChangeSet(c *codec.Codec, s *ChangeSet) {
 	codePositions(c, &s.Positions)
 	c.Text(&s.Annotations)
 	c.Text(&s.Error)
-	codeFlags(c, &s.Deleted, &s.Erasure)
+	codeFlags(c, &s.Deleted, &s.Erasure, &s.Unverified)
 	if s.Erasure {
 		codec.Signed(c, &s.during.start)
 		codec.Number(c, &s.during.name)
@@ -251,8 +293,9 @@ func (m *Machine) Code(c *codec.Codec) {
 // SilencesAndTrails is the section of a snapshot that follows what Code covers.
 func (m *Machine) SilencesAndTrails() codec.Section {
 	var tenants []logtypes.TenantID
+	hasFlags := func(r *ruleState) bool { return r.Untold || r.hasV4Fields() }
 	for id, t := range m.tenants {
-		if t.silencesTouched != 0 || len(t.trail) > 0 || slices.ContainsFunc(slices.Collect(maps.Values(t.rules)), func(r *ruleState) bool { return r.Untold }) {
+		if t.silencesTouched != 0 || len(t.trail) > 0 || slices.ContainsFunc(slices.Collect(maps.Values(t.rules)), hasFlags) {
 			tenants = append(tenants, id)
 		}
 	}
@@ -265,7 +308,11 @@ func (m *Machine) SilencesAndTrails() codec.Section {
 			codeSilences(c, &t.silences)
 			codec.Number(c, &t.silencesTouched)
 			for _, name := range slices.Sorted(maps.Keys(t.rules)) {
-				codeFlags(c, &t.rules[name].UnknownSilenced, &t.rules[name].Untold)
+				rule, hasV4 := t.rules[name], t.rules[name].hasV4Fields()
+				codeFlags(c, &rule.UnknownSilenced, &rule.Untold, &hasV4)
+				if hasV4 {
+					rule.codeV4Fields(c)
+				}
 			}
 			codec.List(c, &t.trail, func(c *codec.Codec, e *AuditEntry) { e.Code(c) })
 			codec.Number(c, &t.trailDropped)

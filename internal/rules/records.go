@@ -33,6 +33,8 @@ type PutRule struct {
 	Resumed logtypes.Time
 	// KeepsEnds has the targets that it removes stay for the ends of what they were told. It takes cluster version 3.
 	KeepsEnds bool
+	// TellsTargets has the targets that it adds told of what holds: see untold.go. It takes cluster version 4.
+	TellsTargets bool
 }
 
 // Evaluation records an answer that changes a rule's alerts, or that the rule is unknown.
@@ -80,6 +82,13 @@ type Evaluation struct {
 	Erasure bool
 	// OnlyValues says that the answer changes no alert. Those in Set only bring their Latest.
 	OnlyValues bool
+
+	// The rest take cluster version 4.
+
+	// NextOutage becomes the rule's. Only a record that has it notes a rollback, and gives the alerts that fire their Start.
+	NextOutage uint64
+	// Unverified, beside Erasure, says that the events of those alerts may remain.
+	Unverified bool
 }
 
 // Delivered says that an address has taken a rule's changes up to Seq. Numbers are
@@ -94,6 +103,8 @@ type Delivered struct {
 	// That counts from Now or from the record's stamp, whichever is later, since either may trail.
 	RepeatFor time.Duration
 	Now       logtypes.Time
+	// Unresolved has the keys of the ends among those changes that PagerDuty has not taken. It takes cluster version 4.
+	Unresolved []DedupKey
 }
 
 // PutDashboard creates or replaces a dashboard, or deletes it if Document is empty.
@@ -110,4 +121,8 @@ type PutDashboard struct {
 // PurgeTenant forgets the rules and dashboards of a tenant that was dropped.
 //
 // Outcomes: Applied, Stale.
-type PurgeTenant struct{ Tenant logtypes.TenantID }
+type PurgeTenant struct {
+	Tenant logtypes.TenantID
+	// KeepsEnds spares the deleted rules' targets that are owed only repeats and resolves. It takes cluster version 4.
+	KeepsEnds bool
+}

@@ -52,6 +52,9 @@ func (t Target) Gets(seq uint64, c Change) bool {
 	if c.Silenced || c.Erased() { // it may have been erased while the target was off the list
 		return false
 	}
+	if c.For > Everyone && t.Added < c.For {
+		return false
+	}
 	if !t.Removed || seq <= t.Until {
 		return true
 	}

@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
@@ -38,8 +39,14 @@ type Rule struct {
 	UnknownLabels string
 	// UnknownSilenced says that no target has been told of that.
 	UnknownSilenced bool
-	// Untold says that the log has gone back, and that people have yet to be told again of what fires.
+	// UnknownUntold marks the targets that may not know of that: see untold.go.
+	UnknownUntold logtypes.Position
+	// Untold says that the log has gone back, and that people have yet to be told again of what fires. Only cluster version 3 sets it.
 	Untold bool
+	// NextOutage, if set, is the UpcomingOutage.
+	NextOutage uint64
+	// RollCalls counts roll calls and their answers, which alternate.
+	RollCalls uint64
 	// Outage is that of the change which announced it. A snapshot has it only among the changes.
 	Outage uint64
 	// Now and Positions are those of the last whole answer that was recorded.
@@ -76,7 +83,14 @@ type Alert struct {
 	Firing bool
 	// Silenced says that it fires, and that no target has been told.
 	Silenced bool
+	// Untold marks the targets that may not know that it fires: see untold.go.
+	Untold logtypes.Position
+	// Start, from cluster version 4, is the Since at which it began to fire. PagerDuty knows it by that, so no rewind moves it.
+	Start logtypes.Time
 }
+
+// Started returns the time by which targets know an alert that fires.
+func (a Alert) Started() logtypes.Time { return cmp.Or(a.Start, a.Since) }
 
 // Address is where a rule's changes go.
 type Address struct {
@@ -102,6 +116,10 @@ type Target struct {
 	// FirstEnd on: see ends.go. FirstEnd is at most Delivered, and is zero if RepeatUntil is.
 	RepeatUntil logtypes.Time
 	FirstEnd    uint64
+	// Added is the record that last listed it anew, or zero before cluster version 4.
+	Added logtypes.Position
+	// Resolves has the keys of the ends that were given up as changes, and that it is still owed: see resolves.go.
+	Resolves []DedupKey
 }
 
 // target returns nil if the rule has none at that address.
@@ -157,6 +175,8 @@ type Change struct {
 	Outage uint64
 	// A Silenced change is not sent. A Released one repeats a silenced beginning, whose silence has ended.
 	Silenced, Released bool
+	// For, if set, makes it a Released one that repeats a beginning which was sent. It goes only to the targets with that mark.
+	For logtypes.Position
 }
 
 // ChangeSet is the changes that one record made, with what they have in common.
@@ -173,8 +193,10 @@ type ChangeSet struct {
 	Deleted bool
 	// Erasure is as in Evaluation. Only such a set can come between Unknown and its end, so it passes on what that end needs.
 	Erasure bool
-	during  outage
-	Changes []Change
+	// Unverified, beside Erasure, is as in Evaluation.
+	Unverified bool
+	during     outage
+	Changes    []Change
 }
 
 // outage is the Now and the Outage of a change to Unknown.
@@ -186,7 +208,7 @@ type outage struct {
 // outageAfter returns the outage that holds after the set, or nothing.
 func (s *ChangeSet) outageAfter() outage {
 	if n := len(s.Changes); n > 0 && s.Changes[n-1].State == Unknown {
-		return outage{s.Now, s.Changes[n-1].Outage}
+		return outage{cmp.Or(s.Changes[n-1].Start, s.Now), s.Changes[n-1].Outage}
 	}
 	return s.during
 }

@@ -83,13 +83,13 @@ func (all Silences) Until(rule, labelsJSON string) (until logtypes.Time) {
 }
 
 // silence marks those of an answer's changes, and of the alerts after it, that are silenced. It
-// leaves out the second firing of an alert that still is.
+// leaves out the second firing of an alert that still is, or that is untold and has been silenced since.
 func (r *ruleState) silence(changes []Change, after []Alert, silences Silences, now logtypes.Time) []Change {
 	kept := changes[:0]
 	for _, change := range changes {
 		if change.State == Firing && silences.Until(r.ID.Name, change.Labels) > now {
 			i, _ := FindAlert(after, change.Labels)
-			after[i].Silenced, change.Silenced = true, true
+			after[i].Silenced, after[i].Untold, change.Silenced = change.For == 0, change.For, true
 		}
 		if !change.Silenced || !change.Released {
 			kept = append(kept, change)

@@ -86,7 +86,7 @@ func (r *ruleState) size() uint64 {
 		size += a.size()
 	}
 	for _, t := range r.Targets {
-		size += uint64(itemBytes + len(t.URL) + len(t.RoutingKey) + len(t.Awaited)*awaitedBytes)
+		size += uint64(itemBytes + len(t.URL) + len(t.RoutingKey) + len(t.Awaited)*awaitedBytes + len(t.Resolves)*len(DedupKey{}))
 	}
 	return size
 }
@@ -97,7 +97,7 @@ func (r *ruleState) addStarts(changes []Change) {
 		switch {
 		case change.State == Resolved:
 			j, _ := FindAlert(r.Alerts, change.Labels)
-			changes[i].Start = r.Alerts[j].Since
+			changes[i].Start = r.Alerts[j].Started()
 		case change.State.IsEnd():
 			changes[i].Start, changes[i].Outage = r.outage().start, r.outage().name
 		}

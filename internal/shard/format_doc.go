@@ -149,6 +149,11 @@ package shard
 //   - 225, in Evaluation, from version 3: Empty. It only gives alerts their latest values, which follow their flag 4.
 //   - 226 and 227, in ForgetEnds, from version 3: Empty. They set and clear the rule's flag that people are to be told again
 //     after a rollback. That is 2 among its flags in section 120, and 4 in a reply.
+//   - 206, in PutRule, from version 4 as are the next four: Empty. The targets that it adds are to be told of what holds.
+//   - 207, in Evaluation: The name of the rule's next stretch of being unknown. With it a rollback marks what holds as untold.
+//   - 208, in Evaluation: Empty. Beside 224, it says that the alerts' events may remain.
+//   - 209, in Delivered: The 16-byte keys of the resolves that PagerDuty is still owed.
+//   - 210, in PurgeTenant: Empty. Deleted rules stay for the repeats and resolves that they owe.
 //   - 102, in Salvage, from version 3 as are the next five: Nothing. The datasets keep their retired deletes.
 //   - 160, in Delete; dataset; catalog; Resume, from version 4: A flag and the history from which blocks are spared; the history
 //     of each block, and those two for each delete; the history of new blocks; nothing, and it sets that. A Compaction of
@@ -229,6 +234,11 @@ package shard
 // an alert's labels and a number, and a change whose state has 128 added ends with the number of tag 221. A set of
 // changes has the flags 1, its rule was deleted, and 2, tag 224 made it. After 2 come the time and the number of the
 // rule's being unknown, or zeros. A rule in an answer ends with the flags 1, that is silenced, and 2, its number follows.
+//
+// Cluster version 4 adds to rules. An alert's flag 8 is followed by its mark of untold targets, and 16 by its start. A target's
+// flag 16 is followed by the position that added it, and 32 by the keys of its resolves. A change whose state has 8 added ends
+// with the mark of the targets that it is for. A set's flag 4 is tag 208. A rule's flag 8 in an answer, or 4 in section 120, is
+// followed by the mark of its being unknown, the name of its next outage, and the count of its roll calls and their answers.
 //
 // Blobs are named `s/<shard>/<era>/<96 bits>`, in hexadecimal. The era is a Unix second. The bits are random, except
 // that the 13th to 20th digits are counted up by each writer from a random start, and that the 6th to 12th digits name

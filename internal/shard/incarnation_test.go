@@ -173,6 +173,7 @@ var sentToNoIncarnation = []any{
 	&Mark{}, &Checkpoint{}, &Pin{}, &Evict{}, &Release{}, &Collected{}, &Postpone{}, &RequireList{}, &Heartbeat{}, &Stall{},
 	&FenceClaims{}, &NoteSurvivors{},
 	&Purge{}, &rules.PurgeTenant{},
+	&rules.ResolvesTaken{}, &rules.SkipOutage{}, &rules.RollCall{}, // no later rule has their keys or names, and a stray roll call is answered
 	&Suspend{}, &Reconcile{}, &ReconcileSources{}, &Resume{}, &Salvage{}, &Spare{}, &Cleared{},
 	&BeginEpoch{}, &EndReplays{}, &HoldOrphans{}, &DiscardGivenUp{}, &NoteRemoval{},
 }

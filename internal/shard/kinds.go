@@ -73,6 +73,9 @@ var kinds = [256]kindInfo{
 	52: record[rules.ForgetEnds](logtypes.Removes),
 	53: record[ForgetFields](logtypes.Reclaims),
 	70: record[rules.PutSilence](logtypes.Adds),
+	71: record[rules.ResolvesTaken](logtypes.Removes),
+	72: record[rules.SkipOutage](logtypes.Adds),
+	73: record[rules.RollCall](logtypes.Adds),
 
 	128: question[AskMetadata](),
 	129: question[AskHandover](),

@@ -19,7 +19,6 @@ import (
 	"github.com/lanternwatch/shardlog/internal/place"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/test/harness"
-	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // rankedEvaluators returns two query nodes in the order in which they take the first tenant's rules. To
@@ -396,17 +395,17 @@ func TestANodeThatStartsWhileTheLogIsDownGivesNotice(t *testing.T) {
 	hook.awaitLatest("known")
 }
 
+// KN39.
 func TestTargetsAreToldThatNoQueryNodeRuns(t *testing.T) {
 	t.Parallel()
-	isolate.ExpectFailure(t, "KN39", isolate.Limits{}, func(t *testing.T) {
-		c := harness.Start(t, "--shards", "2", "--query", "1", "--replicas", "1", "--log", "1", "--blob", "1", "--no-restart")
-		me, hook := newTenant(t, c, "acme"), newReceiver(t)
-		hook.faulted.Store(true)
-		me.put(client.Rule{Name: "r", SQL: positiveSums, Every: "1s", Notify: []client.Target{hook.target()}})
-		c.Node("query-1").Kill()
-		time.Sleep(17 * time.Second) // within which a notice is due
-		if hook.tries.Load() == 0 {
-			t.Error("the webhook has heard nothing")
-		}
-	})
+	c := harness.Start(t, "--shards", "2", "--query", "1", "--replicas", "1", "--log", "1", "--blob", "1", "--no-restart")
+	me, hook := newTenant(t, c, "acme"), newReceiver(t)
+	hook.faulted.Store(true)
+	me.put(client.Rule{Name: "r", SQL: positiveSums, Every: "1s", Notify: []client.Target{hook.target()}})
+	c.Node("query-1").Kill()
+	if change := hook.awaitLatest("unknown"); !strings.Contains(change.Error, "no query node is running") {
+		t.Errorf("the webhook got %+v", change)
+	}
+	c.Node("query-1").Start()
+	hook.awaitLatest("known")
 }

@@ -299,3 +299,27 @@ func TestPagesAndSilencesOutlastTheirNodes(t *testing.T) {
 	me.awaitPages("last at 1")
 	me.hook.await("firing service=told, firing service=late, firing service=held, resolved service=held, resolved service=late, resolved service=told, firing service=last")
 }
+
+// U1.
+func TestATargetThatIsAddedWhileAnAlertFiresGetsIt(t *testing.T) {
+	t.Parallel()
+	me := newOnCall(t, harness.Start(t, "--shards", "2", "--query", "1", "--replicas", "1", "--log", "1", "--blob", "1"), "acme")
+	all := me.rule.Notify
+	me.rule.Notify = all[:1]
+	me.add("a", 1)
+	me.put(me.rule)
+	me.hook.await("firing service=a")
+
+	late := newReceiver(t)
+	me.rule.Notify = append(all, late.target())
+	me.put(me.rule)
+	me.awaitPages("a at 1")
+	me.awaitSlack("a at 1")
+	if change := late.await("firing service=a"); change.Reason != "target_added" || len(change.Positions) == 0 {
+		t.Errorf("the new webhook got %+v", change)
+	}
+	me.add("a", -1)
+	me.awaitPages()
+	me.hook.await("firing service=a, resolved service=a")
+	late.await("firing service=a, resolved service=a")
+}

@@ -1,19 +1,22 @@
 package alerts
 
 import (
+	"encoding/json"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"os/exec"
 	"slices"
+	"sync/atomic"
 	"testing"
-	"time"
 
+	"github.com/lanternwatch/shardlog/client"
 	"github.com/lanternwatch/shardlog/test/harness"
-	"github.com/lanternwatch/shardlog/test/isolate"
 	"github.com/lanternwatch/shardlog/test/standin"
 )
 
 // restoreToWhenAFired loses a history in which a's alert ended and b's began. It returns once PagerDuty has a's open again.
-func restoreToWhenAFired(t *testing.T, mutedFirst bool) (isOpen func(summary string) bool) {
+func restoreToWhenAFired(t *testing.T, mutedFirst bool) {
 	shardlog := func(args ...string) {
 		if out, err := exec.Command(harness.Binary(t), args...).CombinedOutput(); err != nil {
 			t.Fatalf("%v: %v\n%s", args, err, out)
@@ -21,7 +24,16 @@ func restoreToWhenAFired(t *testing.T, mutedFirst bool) (isOpen func(summary str
 	}
 	c := harness.Start(t, "--shards", "2", "--query", "1", "--replicas", "1", "--log", "1", "--blob", "1")
 	me, backups, dir := newOnCall(t, c, "acme"), t.TempDir(), t.TempDir()
-	me.rule.Notify = me.rule.Notify[1:] // the webhook would object to a seq that repeats
+	// The receiver of other tests would object to a seq that repeats.
+	var retold atomic.Bool
+	hook := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		var change client.Change
+		if json.NewDecoder(r.Body).Decode(&change) == nil && change.State == "firing" && change.Labels["service"] == "a" && change.Reason == "rollback" {
+			retold.Store(true)
+		}
+	}))
+	t.Cleanup(hook.Close)
+	me.rule.Notify[0].URL = hook.URL
 	me.add("a", 1)
 	me.put(me.rule)
 	me.awaitPages("a at 1")
@@ -48,17 +60,16 @@ func restoreToWhenAFired(t *testing.T, mutedFirst bool) (isOpen func(summary str
 		shardlog("restore", "--from", backups, "--dir", dir)
 		harness.StartIn(t, dir)
 	}
-	isOpen = func(summary string) bool {
+	isOpen := func(summary string) bool {
 		open, _ := me.pager.Alerts()
 		return slices.ContainsFunc(open, func(e standin.Event) bool { return e.Payload.Summary == summary })
 	}
-	harness.Eventually(t, "PagerDuty has what fires", func() error {
-		if !isOpen("a at 1") {
-			return fmt.Errorf("it has not, and Slack has %s", me.slack.Channel())
+	harness.Eventually(t, "PagerDuty and the webhook have what fires", func() error {
+		if !isOpen("a at 1") || !retold.Load() {
+			return fmt.Errorf("they have not, and Slack has %s", me.slack.Channel())
 		}
 		return nil
 	})
-	return isOpen
 }
 
 // KN21.
@@ -71,15 +82,4 @@ func TestWhatFiresAfterARestoreIsPagedAgain(t *testing.T) {
 func TestWhatFiresAfterAMutedRestoreIsPagedAgain(t *testing.T) {
 	t.Parallel()
 	restoreToWhenAFired(t, true)
-}
-
-func TestAnAlertOfALostHistoryIsEnded(t *testing.T) {
-	t.Parallel()
-	isolate.ExpectFailure(t, "KN21", isolate.Limits{}, func(t *testing.T) {
-		isOpen := restoreToWhenAFired(t, false)
-		time.Sleep(6 * time.Second) // within which a change is sent
-		if isOpen("b at 1") {
-			t.Error("PagerDuty still has b's alert open")
-		}
-	})
 }

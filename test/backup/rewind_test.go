@@ -17,7 +17,6 @@ import (
 	"github.com/lanternwatch/shardlog/internal/launch"
 	"github.com/lanternwatch/shardlog/internal/node"
 	"github.com/lanternwatch/shardlog/test/harness"
-	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // agelessKeys hides that the test's keys are a year old by the cluster's clocks.
@@ -146,35 +145,33 @@ func TestADeleteReachesLabelsFromBeforeARewind(t *testing.T) {
 // RUN2.
 func TestAnEndAfterARewindResolvesItsIncident(t *testing.T) {
 	t.Parallel()
-	isolate.ExpectFailure(t, "RUN2", isolate.Limits{}, func(t *testing.T) {
-		var keys sync.Map // by action
-		pagerDuty := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
-			var event map[string]any
-			if json.NewDecoder(r.Body).Decode(&event) == nil {
-				keys.LoadOrStore(event["event_action"], event["dedup_key"])
+	var keys sync.Map // by action
+	pagerDuty := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		var event map[string]any
+		if json.NewDecoder(r.Body).Decode(&event) == nil {
+			keys.LoadOrStore(event["event_action"], event["dedup_key"])
+		}
+	}))
+	defer pagerDuty.Close()
+	firstKey := func(action string) (key any) {
+		harness.Eventually(t, "PagerDuty gets a "+action, func() error {
+			key, _ = keys.Load(action)
+			if key == nil {
+				return fmt.Errorf("it has no %s", action)
 			}
-		}))
-		defer pagerDuty.Close()
-		firstKey := func(action string) (key any) {
-			harness.Eventually(t, "PagerDuty gets a "+action, func() error {
-				key, _ = keys.Load(action)
-				if key == nil {
-					return fmt.Errorf("it has no %s", action)
-				}
-				return nil
-			})
-			return key
-		}
-		c, api, token := startAYearAhead(t)
-		_, err := api.Send(t.Context(), "d", client.Batch{Body: []byte(`{"who": "ada"}`)})
-		must(t, err)
-		_, err = api.PutRule(t.Context(), client.Rule{Name: "r", SQL: "SELECT who FROM d", Every: "1h",
-			Notify: []client.Target{{Type: "pagerduty", URL: pagerDuty.URL, RoutingKey: strings.Repeat("k", 32)}}})
-		must(t, err)
-		opened := firstKey("trigger")
-		must(t, restoreRewound(t, c).Client(token).DeleteRule(t.Context(), "r"))
-		if resolved := firstKey("resolve"); resolved != opened {
-			t.Errorf("%v was opened, and %v resolved", opened, resolved)
-		}
-	})
+			return nil
+		})
+		return key
+	}
+	c, api, token := startAYearAhead(t)
+	_, err := api.Send(t.Context(), "d", client.Batch{Body: []byte(`{"who": "ada"}`)})
+	must(t, err)
+	_, err = api.PutRule(t.Context(), client.Rule{Name: "r", SQL: "SELECT who FROM d", Every: "1h",
+		Notify: []client.Target{{Type: "pagerduty", URL: pagerDuty.URL, RoutingKey: strings.Repeat("k", 32)}}})
+	must(t, err)
+	opened := firstKey("trigger")
+	must(t, restoreRewound(t, c).Client(token).DeleteRule(t.Context(), "r"))
+	if resolved := firstKey("resolve"); resolved != opened {
+		t.Errorf("%v was opened, and %v resolved", opened, resolved)
+	}
 }

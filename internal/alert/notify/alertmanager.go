@@ -127,9 +127,10 @@ func WithoutSharedEnds(rule *rules.Rule, batch []Message) []Message {
 }
 
 // Ends describes those of some ends whose alerts do not fire now, as an Alertmanager tells them apart.
-func Ends(rule *rules.Rule, ends []rules.End, annotations string) []Message {
+// current is the rule that now has the same names. It differs from rule only once rule's tenant has been dropped.
+func Ends(rule, current *rules.Rule, ends []rules.End, annotations string) []Message {
 	firing := map[string]bool{}
-	for _, m := range Active(rule, rule.Alerts, "") {
+	for _, m := range Active(current, current.Alerts, "") {
 		firing[m.identity()] = true
 	}
 	var messages []Message

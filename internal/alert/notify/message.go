@@ -37,6 +37,8 @@ type Message struct {
 	set    *rules.ChangeSet
 	change rules.Change
 	notice bool
+	// key is set in a bare resolve, which has no change to make it from.
+	key rules.DedupKey
 }
 
 // Messages lists the changes in some of a rule's sets.
@@ -62,7 +64,8 @@ func Active(rule *rules.Rule, alerts []rules.Alert, annotations string) []Messag
 	for _, a := range alerts {
 		if a.Firing && !a.Silenced {
 			set := &rules.ChangeSet{Now: a.Since, Annotations: annotations}
-			messages = append(messages, Message{rule: rule, set: set, change: rules.Change{State: rules.Firing, Labels: a.Labels, Values: a.Values}})
+			change := rules.Change{State: rules.Firing, Labels: a.Labels, Values: a.Values, Start: a.Start}
+			messages = append(messages, Message{rule: rule, set: set, change: change})
 		}
 	}
 	if rule.Error != "" && !rule.UnknownSilenced {
@@ -142,12 +145,19 @@ func (m Message) JSON(publicURL string) []byte {
 	if m.change.State == rules.Withdrawn {
 		body.State = rules.Known.String()
 	}
-	if m.change.Released {
+	switch {
+	case m.change.For == rules.Everyone:
+		body.Reason = "rollback"
+	case m.change.For != 0:
+		body.Reason = "target_added"
+	case m.change.Released:
 		body.Reason = "silence_ended"
 	}
 	switch {
 	case m.set.Deleted:
 		body.Reason = "deleted"
+	case m.set.Unverified:
+		body.Reason = "unverified"
 	case m.set.Erasure:
 		body.Reason = "events_deleted"
 	case m.Seq == 0 && m.IsEnd():
@@ -191,4 +201,10 @@ func NextBatch(targetType string, messages []Message) []Message {
 }
 
 // Happened returns when the change came about. Recorded is a stamp, which may trail that by any amount.
-func (m *Message) Happened() logtypes.Time { return max(m.Recorded, m.set.Now) }
+// It may also be far ahead, since a rewind leaves it as it is: the change's id is made of it.
+func (m *Message) Happened() logtypes.Time {
+	return min(max(m.Recorded, m.set.Now), m.set.Now.Add(longestEvaluation))
+}
+
+// longestEvaluation is more than the time from an answer's now() to its record.
+const longestEvaluation = 5 * time.Minute

@@ -62,20 +62,39 @@ func (m Message) pagerDutyBody(routingKey, publicURL string) []byte {
 
 // dedupKey is that of one stretch of an alert's firing, or of a rule's being unknown, so that an end which comes late
 // or twice can't close the next, nor another cluster's. Before cluster version 3, the latter has one key for good.
-func (m Message) dedupKey() string {
+func (m Message) dedupKey() string { return fmt.Sprintf("%s/%x", m.rule.ID.Name, m.keyHash()) }
+
+func (m Message) keyHash() rules.DedupKey {
+	if m.key != (rules.DedupKey{}) {
+		return m.key
+	}
 	subject := fmt.Sprint(m.rule.ID)
 	if m.isOfAnAlert() {
 		subject = fmt.Sprint(subject, cmp.Or(m.change.Start, m.set.Now), m.change.Labels)
 	} else if m.change.Outage != 0 {
 		subject = fmt.Sprint(subject, m.change.Outage)
 	}
-	hash := xxh3.HashString128(subject).Bytes()
-	return fmt.Sprintf("%s/%x", m.rule.ID.Name, hash[:])
+	return xxh3.HashString128(subject).Bytes()
 }
 
-// Resolve returns as much of an end as PagerDuty needs, if no repeat of that can close a later alert.
-func (m Message) Resolve() (resolve Message, isSafe bool) {
-	return Message{rule: &rules.Rule{ID: m.rule.ID}, set: &rules.ChangeSet{Now: m.set.Now}, change: m.change}, m.IsEnd() && (m.isOfAnAlert() || m.change.Outage != 0)
+// ResolveKeys returns PagerDuty's keys of the ends among some changes. It leaves out one whose repeat could close a later alert.
+func ResolveKeys(changes []Message) (keys []rules.DedupKey) {
+	for _, m := range changes {
+		if m.IsEnd() && (m.isOfAnAlert() || m.change.Outage != 0) {
+			keys = append(keys, m.keyHash())
+		}
+	}
+	return keys
+}
+
+// OutageKey returns PagerDuty's key for a stretch of a rule's being unknown.
+func OutageKey(rule rules.ID, name uint64) rules.DedupKey {
+	return Message{rule: &rules.Rule{ID: rule}, change: rules.Change{State: rules.Unknown, Outage: name}}.keyHash()
+}
+
+// Resolve returns as much of an end as PagerDuty needs.
+func Resolve(rule rules.ID, key rules.DedupKey) Message {
+	return Message{rule: &rules.Rule{ID: rule}, set: new(rules.ChangeSet), change: rules.Change{State: rules.Resolved}, key: key}
 }
 
 // clipAll returns as much of some pairs as fits in maxDetailBytes.

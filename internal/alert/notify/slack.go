@@ -76,6 +76,8 @@ func (m Message) details() string {
 	switch {
 	case m.set.Deleted:
 		return "The rule was deleted."
+	case m.set.Unverified:
+		return "Its events may have been deleted. The rule has no answer, so the alert may still hold."
 	case m.set.Erasure:
 		return "Its events were deleted. The rule has no answer."
 	case m.change.State == rules.Unknown || m.change.State == rules.Known:
