@@ -26,6 +26,8 @@ type Rule struct {
 	Weighted *bool `json:"weighted,omitempty"`
 	// A Paused rule is not evaluated, and its alerts keep their states.
 	Paused bool `json:"paused,omitempty"`
+	// PutWarnings are set by PutRule and CheckRule, and are never sent.
+	PutWarnings []string `json:"-" yaml:"-"`
 }
 
 // Target has the type "webhook", "alertmanager", "slack" or "pagerduty".
@@ -96,7 +98,7 @@ type Change struct {
 func rulePath(name string) string      { return "/v1/alerts/" + url.PathEscape(name) }
 func dashboardPath(name string) string { return "/v1/dashboards/" + url.PathEscape(name) }
 
-// PutRule creates or replaces a rule, and returns it with its defaults filled in.
+// PutRule creates or replaces a rule, and returns it with its defaults filled in, and any warnings.
 func (c *Client) PutRule(ctx context.Context, rule Rule) (Rule, error) {
 	return c.putRule(ctx, rule, "")
 }
@@ -107,9 +109,13 @@ func (c *Client) CheckRule(ctx context.Context, rule Rule) (Rule, error) {
 }
 
 func (c *Client) putRule(ctx context.Context, rule Rule, parameters string) (Rule, error) {
-	var saved Rule
-	err := c.callJSON(ctx, call{method: http.MethodPut, path: rulePath(rule.Name) + parameters, extraTime: 30 * time.Second}, rule, &saved)
-	return saved, err
+	var reply struct {
+		Rule
+		Warnings []string `json:"warnings"`
+	}
+	err := c.callJSON(ctx, call{method: http.MethodPut, path: rulePath(rule.Name) + parameters, extraTime: 30 * time.Second}, rule, &reply)
+	reply.PutWarnings = reply.Warnings
+	return reply.Rule, err
 }
 
 // Rule returns a rule's state.

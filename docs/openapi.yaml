@@ -787,7 +787,7 @@ components:
     Rule:
       type: object
       required: [sql]
-      description: The read-only properties come only from GET
+      description: The read-only properties come only from GET, except that the reply to a PUT has its warnings
       properties:
         name: {$ref: "#/components/schemas/RuleName"}
         sql: {type: string}
@@ -847,7 +847,7 @@ components:
         now: {$ref: "#/components/schemas/Time"}
         positions: {$ref: "#/components/schemas/Positions"}
         error: {type: string}
-        reason: {type: string, enum: [deleted, events_deleted, silence_ended, notice_ended]}
+        reason: {type: string, enum: [deleted, events_deleted, unverified, silence_ended, target_added, rollback, notice_ended]}
         silenced: {type: boolean, description: It was not sent}
         url: {type: string, description: The rule's page at that time}
         erased: {type: boolean, description: Labels that came from deleted events have been replaced}

@@ -15,7 +15,7 @@ func TestALabelWithoutANameIsNotTakenForTheMark(t *testing.T) {
 	for _, text := range []string{"", "x", "y"} {
 		rows = append(rows, []value.Value{value.String(text), value.String("")})
 	}
-	before, err := Observe(columns, rows, nil, len(rows))
+	before, err := new(schedule).alertsOf(columns, rows, 0, len(rows))
 	if err != nil {
 		t.Fatal(err)
 	}

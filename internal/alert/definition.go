@@ -61,6 +61,8 @@ type Definition struct {
 	FormerLabels []uint64 `json:"former_labels,omitempty"`
 	// FormerSources is like that for the expressions that their queries selected, in which erasure looks for labels.
 	FormerSources []string `json:"former_sources,omitempty"`
+	// Warnings are only in the reply to a PUT. In a request they are ignored.
+	Warnings []string `json:"warnings,omitempty"`
 }
 
 // Target is where a rule's changes go.
@@ -72,6 +74,9 @@ type Target struct {
 }
 
 var routingKeyPattern = regexp.MustCompile(`^[!-~]{1,255}$`)
+
+// VariablePattern matches ${NAME} in a target, which the command reads from its environment.
+var VariablePattern = regexp.MustCompile(`\$\{[A-Za-z_]\w*\}`)
 
 var namePattern = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9_.-]{0,127}$`)
 
@@ -114,6 +119,9 @@ func (d Definition) normalized(name string) (Definition, error) {
 	case len(d.Notify) > maxTargets:
 		return refuse("a rule may notify %d targets at most", maxTargets)
 	}
+	if err := d.checkTemplates(); err != nil {
+		return Definition{}, err
+	}
 	out := Definition{
 		SQL: d.SQL, Every: duration.Format(every), For: duration.Format(hold), UnknownFields: d.UnknownFields,
 		Labels: orEmpty(d.Labels), Annotations: orEmpty(d.Annotations), Notify: []Target{}, EraseLabels: d.EraseLabels, Weighted: d.Weighted, Paused: d.Paused,
@@ -126,6 +134,8 @@ func (d Definition) normalized(name string) (Definition, error) {
 			return refuse(`a target of type %q needs a "routing_key": the integration's key, without spaces`, target.Type)
 		case target.Type != notify.PagerDuty && target.RoutingKey != "":
 			return refuse(`only a target of type %q has a "routing_key"`, notify.PagerDuty)
+		case VariablePattern.MatchString(target.URL + " " + target.RoutingKey):
+			return refuse("a target has a variable such as ${NAME}, which the cluster does not expand: give its value, or use 'shardlog alert apply'")
 		case len(target.URL) > maxURLBytes:
 			return refuse(`a target's "url" may be %d bytes at most`, maxURLBytes)
 		case !slices.Contains(out.Notify, target):
@@ -174,12 +184,14 @@ func encodeObject[V any](m map[string]V) string { return string(encode(orEmpty(m
 
 // schedule is what an evaluator needs of a stored definition.
 type schedule struct {
-	sql                         string
-	unknownFields               query.UnknownFields
-	every, hold                 time.Duration
-	eraseLabels, paused         bool
-	unweighted                  bool
-	labels                      map[string]string
+	sql                 string
+	unknownFields       query.UnknownFields
+	every, hold         time.Duration
+	eraseLabels, paused bool
+	unweighted          bool
+	// isAtV4 is whether cluster version 4 was active when the definition was read.
+	isAtV4                      bool
+	labels                      ruleLabels
 	labelsJSON, annotationsJSON string
 	formerlyRead, formerSources []string
 	formerLabels                []uint64
@@ -194,7 +206,7 @@ type schedule struct {
 	keys     *inspect.GroupingKeys
 }
 
-func parseSchedule(stored string) (*schedule, error) {
+func parseSchedule(stored string, isAtV4 bool) (*schedule, error) {
 	var d Definition
 	if err := json.Unmarshal([]byte(stored), &d); err != nil {
 		return nil, err
@@ -205,11 +217,13 @@ func parseSchedule(stored string) (*schedule, error) {
 	s.formerlyRead, s.formerLabels, s.formerSources = d.FormerlyRead, d.FormerLabels, d.FormerSources
 	s.unweighted = d.Weighted != nil && !*d.Weighted
 	s.unknownFields, _ = query.ParseUnknownFields(d.UnknownFields)
-	if len(d.Labels) > 0 {
-		s.labels, s.labelsJSON = d.Labels, encodeObject(d.Labels)
-	}
+	s.isAtV4, s.labels = isAtV4, newRuleLabels(d.Labels, isAtV4)
+	s.labelsJSON = s.labels.withoutRow()
 	if len(d.Annotations) > 0 {
 		s.annotationsJSON = encodeObject(d.Annotations)
+	}
+	if isAtV4 && needsExpansion(d.Annotations) {
+		s.annotationsJSON = notify.MarkTemplates(s.annotationsJSON)
 	}
 	return s, cmp.Or(everyErr, holdErr)
 }

@@ -310,7 +310,7 @@ func (e *Evaluator) handleAnnounce(_ context.Context, s logtypes.Shard) (struct{
 }
 
 func (e *Evaluator) handleTry(ctx context.Context, request tryRequest) (tryReply, error) {
-	s, err := parseSchedule(request.Definition)
+	s, err := parseSchedule(request.Definition, e.isAtV4())
 	if err != nil {
 		return tryReply{}, err
 	}
@@ -322,14 +322,14 @@ func (e *Evaluator) handleTry(ctx context.Context, request tryRequest) (tryReply
 	answer, err := e.query(ctx, request.Tenant, s, round{now: now}, query.DefaultTimeout)
 	answer.Release()
 	if err == nil {
-		if doubt := cmp.Or(inspect.FindGroupingKeys(s.sql).Err(), sql.RuleRefusal(answer.Warnings)); doubt != nil {
+		if doubt := cmp.Or(inspect.FindGroupingKeys(s.sql).Err(), sql.RuleRefusal(answer.Warnings), checkWindows(answer)); doubt != nil {
 			err = apierr.New(apierr.BadQuery, "%v", doubt)
 		}
 	}
 	if err != nil {
-		return tryReply{apierr.From(err)}, ctx.Err()
+		return tryReply{Refusal: apierr.From(err)}, ctx.Err()
 	}
-	return tryReply{}, nil
+	return tryReply{Warnings: slices.Concat(answer.Warnings, windowWarnings(answer, s.every))}, nil
 }
 
 func (e *Evaluator) query(ctx context.Context, tenant control.Tenant, s *schedule, at round, timeout time.Duration) (*query.Answer, error) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/lanternwatch/shardlog/internal/alert/template"
 	"github.com/lanternwatch/shardlog/internal/rules"
 	"github.com/lanternwatch/shardlog/internal/sql"
 	"github.com/lanternwatch/shardlog/internal/sql/inspect"
@@ -50,7 +51,7 @@ func (d *Definition) formerLabels(next Definition, alerts []rules.Alert) []uint6
 
 // untracedLabels names those of the alerts' labels that the FormerSources of the next definition will not lead to.
 func (d *Definition) untracedLabels(next Definition, alerts []rules.Alert) []string {
-	if d.SQL == next.SQL {
+	if d.SQL == next.SQL && maps.Equal(d.Labels, next.Labels) {
 		return nil
 	}
 	labels := map[string]string{}
@@ -58,8 +59,11 @@ func (d *Definition) untracedLabels(next Definition, alerts []rules.Alert) []str
 		maps.Copy(labels, decodeLabels(a.Labels))
 	}
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(labels)), func(name string) bool {
+		if d.SQL == next.SQL {
+			return !template.HasActions(d.Labels[name])
+		}
 		sources, traced := labelSources(d.SQL, name)
-		return traced && !slices.ContainsFunc(sources, func(e inspect.EventExpression) bool { return len(e.Text) > maxSourceBytes })
+		return traced && !template.HasActions(d.Labels[name]) && !slices.ContainsFunc(sources, func(e inspect.EventExpression) bool { return len(e.Text) > maxSourceBytes })
 	})
 }
 
@@ -96,7 +100,7 @@ func (s *schedule) sources() []inspect.EventExpression {
 
 // isOwnLabel reports whether a label is, or once was, in the rule's definition.
 func (s *schedule) isOwnLabel(name, text string) bool {
-	return s.labels[name] == text || slices.Contains(s.formerLabels, labelHash(name, text)) ||
+	return s.labels.fixed[name] == text || slices.Contains(s.formerLabels, labelHash(name, text)) ||
 		strings.Contains(s.sql, "'"+strings.ReplaceAll(text, "'", "''")+"'") || slices.Contains(s.formerLabels, labelHash(anyLabel, text)) || s.selectsTime(text)
 }
 

@@ -51,7 +51,7 @@ func TestAnArrayWithNamesStaysALabel(t *testing.T) {
 		`["web1: 900"]`: true, `["web1", 900]`: true, `[{"host": "web1", "p": 900}]`: true, `[true]`: true,
 		`[null, 900]`: false, `["00:00:01.5", "1 day 02:00:00"]`: false, `["2027-01-04T09:30:00+00:00"]`: false,
 	} {
-		alerts, err := Observe([]Column{{Name: "p", Percentile: true}}, [][]value.Value{{value.String(array)}}, nil, 1)
+		alerts, err := new(schedule).alertsOf([]Column{{Name: "p", Percentile: true}}, [][]value.Value{{value.String(array)}}, 0, 1)
 		if err != nil || (alerts[0].Labels != "{}") != want {
 			t.Errorf("%s gave %+v, %v, want a label: %t", array, alerts, err, want)
 		}

@@ -46,7 +46,7 @@ type pastAnswer struct {
 func (r *Replay) Run(ctx context.Context, d Definition, over time.Duration, samples int) error {
 	d, err := d.normalized(d.Name)
 	if err == nil {
-		r.schedule, err = parseSchedule(string(encode(d)))
+		r.schedule, err = parseSchedule(string(encode(d)), true)
 	}
 	if err != nil {
 		return err
@@ -105,7 +105,7 @@ func (r *Replay) askAll(ctx context.Context, times []logtypes.Time) ([]pastAnswe
 			answer, err := r.Ask(ctx, now.Std())
 			if err == nil {
 				past := &answers[i]
-				past.now, past.warnings = now, answer.Warnings
+				past.now, past.warnings, answer.Now = now, answer.Warnings, now.Std()
 				past.alerts, past.unknown = r.schedule.observe(answer, nil, int(r.Limits.Get(quota.AlertsPerRule)))
 			}
 			return err

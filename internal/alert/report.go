@@ -250,7 +250,7 @@ func newReport(rule *rules.Rule, latest *wholeAnswer, unknown string) Report {
 		if report.State != stateFiring {
 			report.State = state
 		}
-		report.Alerts = append(report.Alerts, AlertReport{json.RawMessage(notify.PlainLabels(a.Labels)), json.RawMessage(a.Values), state, a.Since.Std(), a.Silenced})
+		report.Alerts = append(report.Alerts, AlertReport{json.RawMessage(notify.PlainLabels(a.Labels)), json.RawMessage(notify.PlainValues(a.Values)), state, a.Since.Std(), a.Silenced})
 	}
 	if unknown != "" {
 		report.State, report.Error = stateUnknown, unknown

@@ -184,7 +184,7 @@ func (r *runner) redefine() {
 	if r.rule.Deleted() {
 		return
 	}
-	s, err := parseSchedule(r.rule.Definition)
+	s, err := parseSchedule(r.rule.Definition, r.directory.evaluator.isAtV4())
 	if err != nil {
 		r.problem = "this node cannot read the rule's definition: " + err.Error()
 		return
@@ -241,6 +241,10 @@ func (r *runner) enqueue() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.stopped || r.busy || !r.schedule.runs() {
+		return
+	}
+	if r.schedule.isAtV4 != r.directory.evaluator.isAtV4() {
+		r.redefine() // which has it due again
 		return
 	}
 	r.busy, r.roundsWhenDue = true, r.directory.evaluator.rounds.begun.Load()
@@ -383,6 +387,10 @@ func (r *runner) evaluate(rule *rules.Rule, s *schedule, roundsWhenDue uint64) (
 	now, timeout := round.now, s.queryTimeout()
 	result, err := e.query(r.ctx, tenant, s, round, timeout)
 	if err != nil {
+		return nil, err
+	}
+	if err := justExpired(result); err != nil {
+		result.Release()
 		return nil, err
 	}
 	answer := &wholeAnswer{now: now, positions: sortedPositions(result.Positions), warnings: result.Warnings}

@@ -186,7 +186,7 @@ func (l *labelSearch) soughtEverywhere(ctx context.Context, s *schedule) func(na
 					return l.failed[c] && !l.wasSought(c, text) || l.missedAMeaning(s, dataset, e, text, seen)
 				})
 		}
-		wasUntraced := predatesEdit && slices.Contains(s.formerLabels, labelHash(untracedLabel, name))
+		wasUntraced := s.labels.templates[name] != nil || predatesEdit && slices.Contains(s.formerLabels, labelHash(untracedLabel, name))
 		return allDropped || traced[name] && !wasUntraced && len(text) <= maxSoughtBytes && !slices.ContainsFunc(sources[name], passedOver)
 	}
 }

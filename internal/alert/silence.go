@@ -3,6 +3,7 @@ package alert
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
@@ -111,6 +112,27 @@ func (s *Store) silences(ctx context.Context, tenant shard.TenantID) (inForce ru
 		now, err = s.now(ctx)
 	}
 	return q.Silences.InForce(now), now, seen, err
+}
+
+// silenceWarnings names the silences that would keep a rule's alerts from being sent. One may be left from a deleted namesake.
+// A token that is limited to datasets is not told their names, since they may not exist for it.
+func (s *Store) silenceWarnings(ctx context.Context, by control.Grant, rule string, d Definition) (warnings []string, err error) {
+	inForce, _, _, err := s.silences(ctx, by.Tenant.ID)
+	for _, silence := range inForce {
+		extent := "the rule's alerts"
+		if (rules.Silences{silence}).Until(rule, encodeObject(d.Labels)) == 0 {
+			if silence.Match[rules.RuleLabel] != rule {
+				continue
+			}
+			extent = "some of the rule's alerts"
+		}
+		subject := fmt.Sprintf("the silence %q", silence.Name)
+		if by.Datasets != nil {
+			subject = "a silence"
+		}
+		warnings = append(warnings, fmt.Sprintf("%s keeps %s from being sent until %s", subject, extent, silence.Until.Std().Format(time.RFC3339)))
+	}
+	return warnings, err
 }
 
 // Silences lists those of a tenant that have not ended, by name.

@@ -180,7 +180,7 @@ func (s *Store) write(ctx context.Context, by control.Grant, call shard.Call, mi
 	}
 }
 
-// PutRule creates or replaces a rule, and returns it with its defaults filled in and its secrets redacted.
+// PutRule creates or replaces a rule, and returns it with its defaults filled in and its secrets redacted, and any warnings.
 // A dry run makes the same checks, and saves nothing.
 func (s *Store) PutRule(ctx context.Context, by control.Grant, name string, d Definition, dryRun bool) (Definition, error) {
 	tenant, id := by.Tenant, rules.ID{Tenant: by.Tenant.ID, Name: name}
@@ -194,7 +194,7 @@ func (s *Store) PutRule(ctx context.Context, by control.Grant, name string, d De
 		return Definition{}, tooLarge
 	}
 	if dryRun {
-		err = s.try(ctx, by, id, d)
+		reply.Warnings, err = s.try(ctx, by, id, d)
 		if err == nil {
 			_, err = s.replacement(ctx, by, id, d, shard.Call{})
 		}
@@ -207,7 +207,7 @@ func (s *Store) PutRule(ctx context.Context, by control.Grant, name string, d De
 	if tooLarge != nil { // which must not refuse a repeat, and must void an earlier try
 		return reply, s.write(ctx, by, call, nil, func(context.Context) (shard.Record, error) { return nil, tooLarge })
 	}
-	if err := s.try(ctx, by, id, d); err != nil {
+	if reply.Warnings, err = s.try(ctx, by, id, d); err != nil {
 		return reply, s.unlessMade(ctx, tenant.ID, call, err) // an earlier try may have been saved while the query still ran
 	}
 	err = s.write(ctx, by, call, nil, func(ctx context.Context) (shard.Record, error) { return s.replacement(ctx, by, id, d, call) })
@@ -224,6 +224,9 @@ func (s *Store) checked(ctx context.Context, id rules.ID, d Definition) (Definit
 	if err == nil {
 		d, err = d.normalized(id.Name)
 	}
+	if err == nil && d.hasTemplates() && s.ClusterVersion() < version.V4 {
+		err = apierr.New(apierr.Conflict, "until 'shardlog upgrade finalize', labels take no templates, and annotations only $labels.NAME, $values.NAME and $value")
+	}
 	for _, address := range d.addresses() {
 		if err == nil {
 			err = s.Policy.Check(ctx, notify.URLOf(address))
@@ -232,17 +235,21 @@ func (s *Store) checked(ctx context.Context, id rules.ID, d Definition) (Definit
 	return d, err
 }
 
-// try runs a definition's query. That of a paused one is only read.
-func (s *Store) try(ctx context.Context, by control.Grant, id rules.ID, d Definition) (err error) {
+// try runs a definition's query, and returns what its owner should know. That of a paused one is only read.
+func (s *Store) try(ctx context.Context, by control.Grant, id rules.ID, d Definition) (warnings []string, err error) {
 	if !d.Paused {
-		err = s.Peers.try(ctx, s.Layout.Directory(id.Tenant), tryRequest{by.Tenant, by.Datasets, string(encode(d))})
+		warnings, err = s.Peers.try(ctx, s.Layout.Directory(id.Tenant), tryRequest{by.Tenant, by.Datasets, string(encode(d))})
 	} else if _, unreadable := parse.Query(d.SQL); unreadable != nil {
 		err = apierr.New(apierr.BadQuery, "%v", unreadable)
 	}
 	if err == nil && !d.existsFor(by.Datasets) { // a run need not reach all of them
-		return apierr.New(apierr.Forbidden, "the rule reads %q, and the token is limited to %q", tablesRead(d.SQL), by.Datasets)
+		return nil, apierr.New(apierr.Forbidden, "the rule reads %q, and the token is limited to %q", tablesRead(d.SQL), by.Datasets)
 	}
-	return err
+	if err != nil {
+		return nil, err
+	}
+	silenced, err := s.silenceWarnings(ctx, by, id.Name, d)
+	return append(warnings, silenced...), err
 }
 
 // definitionOf returns nothing if there is no rule, or this build can't read it.

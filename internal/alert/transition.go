@@ -32,11 +32,13 @@ type Column struct {
 	Interval bool
 	// Percentile is set if any array in it is one of percentiles, which are values.
 	Percentile bool
+	// MayBeNumber is set if a NULL in it may stand for a value.
+	MayBeNumber bool
 }
 
 // observe returns the alerts in a rule's answer, given those before it. An error means that the answer makes the rule unknown.
 func (s *schedule) observe(answer *query.Answer, before []rules.Alert, maxAlerts int) ([]rules.Alert, error) {
-	if err := sql.RuleRefusal(answer.Warnings); err != nil {
+	if err := cmp.Or(sql.RuleRefusal(answer.Warnings), expiryRefusal(answer.Warnings)); err != nil {
 		return nil, err
 	}
 	if len(answer.Rows) == 0 {
@@ -46,8 +48,8 @@ func (s *schedule) observe(answer *query.Answer, before []rules.Alert, maxAlerts
 	if err := s.keys.Err(); err != nil {
 		return nil, err // only an earlier build can have taken such a rule
 	}
-	alerts, err := Observe(columns, answer.Rows, s.labels, maxAlerts)
-	markAmbiguous(alerts, before, columns, s.labels)
+	alerts, err := s.alertsOf(columns, answer.Rows, logtypes.TimeOf(answer.Now), maxAlerts)
+	markAmbiguous(alerts, before, columns, s.labels.fixed)
 	return alerts, err
 }
 
@@ -55,7 +57,7 @@ func (s *schedule) observe(answer *query.Answer, before []rules.Alert, maxAlerts
 func (s *schedule) labelsIn(answer *query.Answer) map[string]bool {
 	columns, labels := s.columnsOf(answer), map[string]bool{}
 	for row := range slices.Chunk(answer.Rows, 1) {
-		if alerts, err := Observe(columns, row, s.labels, 1); err == nil { // or else it is too large to have been an alert
+		if alerts, err := s.alertsOf(columns, row, logtypes.TimeOf(answer.Now), 1); err == nil { // or else it is too large to have been an alert
 			labels[alerts[0].Labels] = true
 		}
 	}
@@ -66,53 +68,90 @@ func (s *schedule) columnsOf(answer *query.Answer) []Column {
 	s.findKeys.Do(func() { s.keys = inspect.FindGroupingKeys(s.sql) })
 	columns := make([]Column, len(answer.Columns))
 	for i, c := range answer.Columns {
-		columns[i] = Column{c.Name, s.keys.Has(i, len(columns), c.Name), c.Interval, s.keys.IsPercentile(c.Name)}
+		isLabel := func(row []value.Value) bool { return !row[i].IsNull() && !row[i].IsNumber() }
+		mayBeNumber := c.Type == value.TypeNumber.ColumnName() || c.Type == value.TypeAny.ColumnName() && !slices.ContainsFunc(answer.Rows, isLabel)
+		columns[i] = Column{c.Name, s.keys.Has(i, len(columns), c.Name), c.Interval, s.keys.IsPercentile(c.Name), mayBeNumber}
 	}
 	return columns
 }
 
-// Observe turns the rows of an answer into alerts, ordered by their labels. Only their
+// alertsOf turns the rows of an answer into alerts, ordered by their labels. Only their
 // Labels and Values are set. An error means that the answer makes the rule unknown.
-func Observe(columns []Column, rows [][]value.Value, ruleLabels map[string]string, maxAlerts int) ([]rules.Alert, error) {
+func (s *schedule) alertsOf(columns []Column, rows [][]value.Value, now logtypes.Time, maxAlerts int) ([]rules.Alert, error) {
 	if len(rows) > maxAlerts {
 		return nil, fmt.Errorf("the answer has %d rows, and the tenant's limit alerts_per_rule is %d", len(rows), maxAlerts)
 	}
-	if len(rows) == 0 {
-		return nil, nil
-	}
 	names := distinctNames(columns)
-	alerts, bytes := make([]rules.Alert, 0, len(rows)), 0
-	for _, row := range rows {
-		labels, values := map[string]string{}, []string{} // values keep their order, for {{ $value }}
-		for i, v := range row {
-			var elements []json.RawMessage
-			switch {
-			case v.IsNull(), columns[i].Interval && !columns[i].Key:
-			case columns[i].Percentile && !columns[i].Key && json.Unmarshal([]byte(v.String()), &elements) == nil && elements != nil && !slices.ContainsFunc(elements, isLabel):
-				values = appendElements(values, names[i], elements, names)
-			case columns[i].Key || v.Type() == value.TypeString || v.Type() == value.TypeBool:
-				labels[names[i]] = v.String()
-			case v.IsNumber():
-				values = append(values, string(encode(names[i]))+":"+string(encode(v)))
-			}
+	alerts, rowWith, bytes := make([]rules.Alert, 0, len(rows)), make(map[string]int, len(rows)), 0
+	for i, row := range rows {
+		labels, values := splitRow(columns, names, row)
+		if !s.isAtV4 {
+			values = notify.PlainValues(values)
 		}
-		maps.Copy(labels, ruleLabels)
-		a := rules.Alert{Labels: encodeObject(labels), Values: "{" + strings.Join(values, ",") + "}"}
+		if err := s.labels.addTo(labels, values, now); err != nil {
+			return nil, err
+		}
+		a := rules.Alert{Labels: encodeObject(labels), Values: values}
 		bytes += len(a.Labels) + len(a.Values)
 		if bytes > maxAnswerBytes {
 			return nil, fmt.Errorf("the answer's labels and values take more than %d bytes", maxAnswerBytes)
 		}
-		alerts = append(alerts, a)
+		if other, isRepeat := rowWith[a.Labels]; isRepeat {
+			// The reason is recorded, and erasure does not reach it, so it names no value.
+			return nil, fmt.Errorf("two rows of the answer have the same labels, %.200q: %s", slices.Sorted(maps.Keys(labels)), whyEqual(columns, names, rows[other], row))
+		}
+		alerts, rowWith[a.Labels] = append(alerts, a), i
 	}
 	slices.SortFunc(alerts, func(a, b rules.Alert) int { return cmp.Compare(a.Labels, b.Labels) })
-	for i := 1; i < len(alerts); i++ {
-		if alerts[i].Labels == alerts[i-1].Labels {
-			// The reason is recorded, and erasure does not reach it, so it names no value.
-			repeated := slices.Sorted(maps.Keys(decodeLabels(alerts[i].Labels)))
-			return nil, fmt.Errorf("two rows of the answer have the same labels, %.200q: select every grouping key", repeated)
+	return alerts, nil
+}
+
+// splitRow returns a row's labels, and its values as they are recorded. Those keep their order, for {{ $value }}.
+func splitRow(columns []Column, names []string, row []value.Value) (labels map[string]string, valuesJSON string) {
+	labels = map[string]string{}
+	var values []string
+	firstIsNull := false
+	for i, v := range row {
+		c := columns[i]
+		var elements []json.RawMessage
+		switch {
+		case v.IsNull():
+			firstIsNull = firstIsNull || len(values) == 0 && !c.Key && (c.MayBeNumber || c.Percentile)
+		case c.Interval && !c.Key:
+		case c.Percentile && !c.Key && json.Unmarshal([]byte(v.String()), &elements) == nil && elements != nil && !slices.ContainsFunc(elements, isLabel):
+			firstIsNull = firstIsNull || len(values) == 0 && len(elements) > 0 && string(elements[0]) == "null"
+			values = appendElements(values, names[i], elements, names)
+		case c.Key || v.Type() == value.TypeString || v.Type() == value.TypeBool:
+			labels[names[i]] = v.String()
+		case v.IsNumber():
+			values = append(values, string(encode(names[i]))+":"+string(encode(v)))
 		}
 	}
-	return alerts, nil
+	valuesJSON = "{" + strings.Join(values, ",") + "}"
+	if firstIsNull {
+		valuesJSON = notify.MarkNullFirst(valuesJSON)
+	}
+	return labels, valuesJSON
+}
+
+// whyEqual says why two rows give alerts with the same labels, and what to do.
+func whyEqual(columns []Column, names []string, a, b []value.Value) string {
+	ofA, _ := splitRow(columns, names, a)
+	ofB, _ := splitRow(columns, names, b)
+	for i, name := range names {
+		textA, hasA := ofA[name]
+		textB, hasB := ofB[name]
+		switch {
+		case textA != textB || hasA != hasB:
+			return fmt.Sprintf("they differ in the column %.100q, which the rule's own label of that name replaces: rename one of them", name)
+		case hasA && a[i].Type() != b[i].Type():
+			types := []string{a[i].Type().String(), b[i].Type().String()}
+			slices.Sort(types)
+			return fmt.Sprintf("the column %.100q is a %s in one and a %s in the other, and a label is text: cast it to text where it is selected and grouped",
+				name, types[0], types[1])
+		}
+	}
+	return "select every grouping key"
 }
 
 // isLabel reports whether an array's element is anything but a number, a time, an interval or NULL.

@@ -187,7 +187,9 @@ func codeAnsweredRule(c *codec.Codec, r *Rule) {
 	c.Require(!c.Decoding() || r.check() == nil)
 }
 
-func (r *Rule) hasV4Fields() bool { return r.UnknownUntold != 0 || r.NextOutage != 0 || r.RollCalls != 0 }
+func (r *Rule) hasV4Fields() bool {
+	return r.UnknownUntold != 0 || r.NextOutage != 0 || r.RollCalls != 0
+}
 
 func (r *Rule) codeV4Fields(c *codec.Codec) {
 	codec.Number(c, &r.UnknownUntold)

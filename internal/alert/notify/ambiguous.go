@@ -18,20 +18,25 @@ import (
 const (
 	// namesLabel is that further label.
 	namesLabel = "shardlog_labels"
-	// ambiguousMark begins recorded labels that ask for it. A label may have any name, even "", but its value is never null.
-	ambiguousMark = `{"":null,`
+	// mark begins a recorded object that needs such a note. A member may have any name, even "", but its value is never null.
+	mark = `{"":null,`
 )
 
-// MarkAmbiguous returns what to record for an alert that needs that label. It must have some of its own.
-func MarkAmbiguous(labels string) string { return ambiguousMark + labels[1:] }
+// marked needs an object that has members.
+func marked(objectJSON string) string { return mark + objectJSON[1:] }
 
-// PlainLabels returns recorded labels as clients see them, without that mark.
-func PlainLabels(recorded string) string {
-	if rest, isMarked := strings.CutPrefix(recorded, ambiguousMark); isMarked {
+func unmarked(recorded string) string {
+	if rest, isMarked := strings.CutPrefix(recorded, mark); isMarked {
 		return "{" + rest
 	}
 	return recorded
 }
+
+// MarkAmbiguous returns what to record for an alert that needs that label. It must have some of its own.
+func MarkAmbiguous(labels string) string { return marked(labels) }
+
+// PlainLabels returns recorded labels as clients see them, without that mark.
+func PlainLabels(recorded string) string { return unmarked(recorded) }
 
 // NameFamily is the same for two names that could become one label of an Alertmanager.
 func NameFamily(name string) string {

@@ -116,7 +116,7 @@ func (m Message) values() string {
 	if m.Erased() || m.change.State != rules.Firing {
 		return ""
 	}
-	return m.change.Values
+	return PlainValues(m.change.Values)
 }
 
 // JSON is the body that a webhook gets.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/lanternwatch/shardlog/internal/alert/template"
 	"github.com/lanternwatch/shardlog/internal/rules"
 )
 
@@ -38,17 +39,17 @@ func (m Message) pagerDutyBody(routingKey, publicURL string) []byte {
 		return encode(event)
 	}
 	labels, annotations := m.labels(), pairsOf(string(encode(m.annotations())))
-	summary := cmp.Or(strings.TrimSpace(textOf(annotations, summaryAnnotation)), m.headline())
+	summary := cmp.Or(strings.TrimSpace(template.TextOf(annotations, summaryAnnotation)), m.headline())
 	if m.change.State == rules.Unknown {
 		summary, annotations = m.rule.ID.Name+" is unknown: "+m.set.Error, nil
 	}
-	severity := textOf(labels, "severity")
+	severity := template.TextOf(labels, "severity")
 	if !slices.Contains([]string{"error", "warning", "info"}, severity) {
 		severity = "critical"
 	}
 	event["event_action"], event["client"] = "trigger", "Shardlog"
 	event["payload"] = map[string]any{
-		"summary": clip(summary, maxSummaryBytes), "severity": severity, "source": m.rule.TenantName, "class": m.rule.ID.Name,
+		"summary": template.Clip(summary, maxSummaryBytes), "severity": severity, "source": m.rule.TenantName, "class": m.rule.ID.Name,
 		"timestamp": m.set.Now.Std().Format(time.RFC3339),
 		"custom_details": map[string]any{
 			"id": m.id(), "seq": m.Seq, "labels": clipAll(labels), "values": clipAll(pairsOf(m.values())), "annotations": clipAll(annotations),
@@ -98,13 +99,13 @@ func Resolve(rule rules.ID, key rules.DedupKey) Message {
 }
 
 // clipAll returns as much of some pairs as fits in maxDetailBytes.
-func clipAll(pairs []pair) map[string]string {
+func clipAll(pairs []template.Pair) map[string]string {
 	object, capacity := map[string]string{}, maxDetailBytes
 	for _, p := range pairs {
-		capacity -= len(p.name) + 1
+		capacity -= len(p.Name) + 1
 		if capacity > 0 {
-			object[p.name] = clip(p.text, capacity/2)
-			capacity -= len(object[p.name])
+			object[p.Name] = template.Clip(p.Text, capacity/2)
+			capacity -= len(object[p.Name])
 		}
 	}
 	return object

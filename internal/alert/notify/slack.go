@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/alert/template"
 	"github.com/lanternwatch/shardlog/internal/rules"
 )
 
@@ -27,7 +28,7 @@ var slackEscaper = strings.NewReplacer("&", "&amp;", "<", "&lt;", ">", "&gt;")
 
 // slackText escapes a text, and then clips it, but not within an entity.
 func slackText(text string, bytes int) string {
-	text = clip(slackEscaper.Replace(text), bytes)
+	text = template.Clip(slackEscaper.Replace(text), bytes)
 	if i := strings.LastIndexAny(text, "&;"); i >= 0 && text[i] == '&' {
 		return text[:i] + "…"
 	}
@@ -59,7 +60,7 @@ func slackBody(batch []Message, publicURL string) []byte {
 func (m Message) headline() string {
 	words := []string{m.rule.ID.Name}
 	for _, p := range append(m.labels(), pairsOf(m.values())...) {
-		words = append(words, quotedIfOdd(p.name)+"="+quotedIfOdd(p.text))
+		words = append(words, quotedIfOdd(p.Name)+"="+quotedIfOdd(p.Text))
 	}
 	return strings.Join(words, " ")
 }

@@ -1,31 +1,43 @@
 package notify
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"maps"
-	"regexp"
 	"slices"
 	"strings"
+
+	"github.com/lanternwatch/shardlog/internal/alert/template"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 )
 
 // Annotations are recorded as they were written, and expanded as a change is read. So they hold no
 // copy of a label that erasure would have to find.
 
-// placeholder matches {{ $labels.NAME }}, {{ $values.NAME }} and {{ $value }}. Any other text stays as it is.
-var placeholder = regexp.MustCompile(`\{\{\s*\$(?:(labels|values)\.([^{}\s|]+)|value)\s*\}\}`)
+// MarkTemplates returns what to record for annotations that are to be expanded in full, which takes cluster version 4.
+// Without the mark only their placeholders are, so that an earlier change reads as it was sent.
+func MarkTemplates(annotationsJSON string) string { return marked(annotationsJSON) }
 
-// maxQuotedBytes bounds what the placeholders of one change bring in, since a label may be far larger than its name.
-const maxQuotedBytes = 32 << 10
+// MarkNullFirst returns what to record for values whose first column is NULL, so that no other passes for {{ $value }}.
+// It takes cluster version 4.
+func MarkNullFirst(valuesJSON string) string {
+	if valuesJSON == "{}" {
+		return valuesJSON
+	}
+	return marked(valuesJSON)
+}
 
-// QuotesValues reports whether annotations may have a placeholder for a value.
-func QuotesValues(annotationsJSON string) bool { return strings.Contains(annotationsJSON, "$value") }
+// PlainValues returns recorded values as clients see them.
+func PlainValues(recorded string) string { return unmarked(recorded) }
 
-// A pair is a member of a JSON object of strings and numbers.
-type pair struct{ name, text string }
+// QuotesValues reports whether annotations may quote a value.
+func QuotesValues(annotationsJSON string) bool {
+	return strings.Contains(annotationsJSON, "$value") || strings.Contains(annotationsJSON, ".Value")
+}
 
-// pairsOf lists them in their order.
-func pairsOf(objectJSON string) (pairs []pair) {
+// pairsOf lists the members of a JSON object of strings and numbers in their order. A mark gives an empty pair.
+func pairsOf(objectJSON string) (pairs []template.Pair) {
 	decoder := json.NewDecoder(strings.NewReader(objectJSON))
 	decoder.UseNumber()
 	for _, err := decoder.Token(); err == nil && decoder.More(); {
@@ -33,54 +45,47 @@ func pairsOf(objectJSON string) (pairs []pair) {
 		name, err = decoder.Token()
 		if err == nil {
 			text, err = decoder.Token()
-			pairs = append(pairs, pair{fmt.Sprint(name), fmt.Sprint(text)})
+			pairs = append(pairs, template.Pair{Name: fmt.Sprint(name), Text: fmt.Sprint(cmp.Or(text, json.Token("")))})
 		}
 	}
 	return pairs
 }
 
-func (m Message) labels() []pair { return pairsOf(PlainLabels(m.change.Labels)) }
-
-func textOf(pairs []pair, name string) string {
-	if i := slices.IndexFunc(pairs, func(p pair) bool { return p.name == name }); i >= 0 {
-		return pairs[i].text
-	}
-	return ""
+// TemplateData returns what templates may quote of an alert's recorded labels and values.
+func TemplateData(labels, values string, now logtypes.Time) template.Data {
+	return template.Data{Labels: pairsOf(PlainLabels(labels)), Values: pairsOf(values), Now: now.Std()}
 }
+
+func (m Message) labels() []template.Pair { return pairsOf(PlainLabels(m.change.Labels)) }
 
 // annotations returns the rule's, expanded. A label or a value that the change lacks is empty.
 func (m Message) annotations() (annotations map[string]string) {
-	_ = json.Unmarshal([]byte(m.set.Annotations), &annotations) // they are strings, or empty
-	if !strings.Contains(m.set.Annotations, "{{") {
+	written := unmarked(m.set.Annotations)
+	_ = json.Unmarshal([]byte(written), &annotations) // they are strings, or empty
+	if !template.HasActions(written) {
 		return annotations
 	}
-	labels, values, capacity := m.labels(), pairsOf(m.change.Values), maxQuotedBytes
+	data, room := TemplateData(m.change.Labels, m.change.Values, m.set.Now), template.MaxQuotedBytes
 	for _, name := range slices.Sorted(maps.Keys(annotations)) {
-		annotations[name] = placeholder.ReplaceAllStringFunc(annotations[name], func(found string) (text string) {
-			switch parts := placeholder.FindStringSubmatch(found); {
-			case parts[1] == "labels":
-				text = textOf(labels, parts[2])
-			case parts[1] == "values":
-				text = textOf(values, parts[2])
-			case len(values) > 0:
-				text = values[0].text
-			}
-			text = clip(text, capacity)
-			capacity -= len(text)
-			return text
-		})
+		if written == m.set.Annotations {
+			annotations[name] = template.Fill(annotations[name], data, &room)
+		} else {
+			annotations[name] = expand(annotations[name], data, &room)
+		}
 	}
 	return annotations
 }
 
-// clip shortens a text to so many bytes, and marks the cut if there is room for that.
-func clip(text string, bytes int) string {
-	const mark = "…"
-	switch {
-	case len(text) <= bytes:
-		return text
-	case bytes < len(mark):
-		return ""
+// expand falls back on a template's placeholders if it fails, since the alert must be sent anyway.
+func expand(text string, data template.Data, room *int) string {
+	const maxErrorBytes = 200
+	t, err := template.Parse(text)
+	if err != nil { // only an earlier release can have taken it
+		return template.Fill(text, data, room)
 	}
-	return strings.ToValidUTF8(text[:bytes-len(mark)], "") + mark
+	expanded, err := t.Expand(data, room)
+	if err != nil {
+		return template.Fill(text, data, room) + " (template error: " + template.Clip(err.Error(), maxErrorBytes) + ")"
+	}
+	return expanded
 }

@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/lanternwatch/shardlog/internal/alert/template"
 	"github.com/lanternwatch/shardlog/internal/rules"
 )
 
@@ -12,16 +13,30 @@ func firing(labels, values string, annotations map[string]string) Message {
 	return Message{rule: new(rules.Rule), set: set, change: rules.Change{Labels: labels, Values: values}}
 }
 
-func TestTemplates(t *testing.T) {
-	for template, want := range map[string]string{
+func TestUnmarkedAnnotationsHaveOnlyTheirPlaceholdersFilled(t *testing.T) {
+	for text, want := range map[string]string{
 		"{{ $labels.service.name }}/{{$labels.host}}": "cart/{{ $value }}",
 		"{{ $value }} {{ $values.a }}":                "9007199254740993 0.5",
 		"[{{ $labels.absent }}{{ $values.absent }}]":  "[]",
 		"{{ $value | humanize }} {{ .x }} {{ $value":  "{{ $value | humanize }} {{ .x }} {{ $value",
 	} {
-		m := firing(MarkAmbiguous(`{"host":"{{ $value }}","service.name":"cart"}`), `{"z":9007199254740993,"a":0.5}`, map[string]string{"t": template})
+		m := firing(MarkAmbiguous(`{"host":"{{ $value }}","service.name":"cart"}`), `{"z":9007199254740993,"a":0.5}`, map[string]string{"t": text})
 		if got := m.annotations()["t"]; got != want {
-			t.Errorf("%s gives %s, want %s", template, got, want)
+			t.Errorf("%s gives %s, want %s", text, got, want)
+		}
+	}
+}
+
+func TestMarkedAnnotationsAreTemplates(t *testing.T) {
+	for text, want := range map[string]string{
+		"{{ $value | humanize }} on {{ $labels.host }}": "1.5k on a",
+		"{{ $labels.host }} {{ $value":                  "a {{ $value",
+		"{{ $value }} {{ $labels.host | humanize }}":    "1500 {{ $labels.host | humanize }} (template error: ",
+	} {
+		m := firing(`{"host":"a"}`, `{"n":1500}`, map[string]string{"t": text})
+		m.set.Annotations = MarkTemplates(m.set.Annotations)
+		if got := m.annotations(); len(got) != 1 || got["t"] != want && !(strings.HasSuffix(want, ": ") && strings.HasPrefix(got["t"], want)) {
+			t.Errorf("%s gives %q, want %s", text, got, want)
 		}
 	}
 }
@@ -32,7 +47,7 @@ func TestHugeLabelsFitEveryTarget(t *testing.T) {
 		labels[strings.Repeat("\x01", i+1)] = strings.Repeat("\x01<", 3000)
 	}
 	m := firing(string(encode(labels)), "{}", map[string]string{"summary": strings.Repeat("{{$labels.\x01}}", 1000)})
-	if n := len(m.annotations()["summary"]); n > maxQuotedBytes {
+	if n := len(m.annotations()["summary"]); n > template.MaxQuotedBytes {
 		t.Errorf("the annotation has %d bytes", n)
 	}
 	if n := len(m.pagerDutyBody("key", "")); n > 512_000 {

@@ -17,6 +17,7 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"github.com/lanternwatch/shardlog/client"
+	"github.com/lanternwatch/shardlog/internal/alert"
 )
 
 // Alert is `shardlog alert`.
@@ -85,6 +86,24 @@ func readRules(paths ...string) ([]client.Rule, error) {
 	return rules, nil
 }
 
+// expandVariables replaces each ${NAME} in the rules' targets from the environment, so that files need hold no secrets.
+func expandVariables(rules []client.Rule) (err error) {
+	for _, rule := range rules {
+		expand := func(variable string) string {
+			text := os.Getenv(strings.Trim(variable, "${}"))
+			if text == "" && err == nil {
+				err = fmt.Errorf("%s: a target has %s, which is not set in the environment", rule.Name, variable)
+			}
+			return text
+		}
+		for i, target := range rule.Notify {
+			rule.Notify[i].URL = alert.VariablePattern.ReplaceAllStringFunc(target.URL, expand)
+			rule.Notify[i].RoutingKey = alert.VariablePattern.ReplaceAllStringFunc(target.RoutingKey, expand)
+		}
+	}
+	return err
+}
+
 func readFileOrStdin(path string) ([]byte, error) {
 	if path == "-" {
 		return io.ReadAll(os.Stdin)
@@ -103,6 +122,9 @@ type alertApply struct {
 func (c *alertApply) Run(ctx context.Context) error {
 	rules, err := readRules(c.Files...)
 	if err != nil {
+		return err
+	}
+	if err := expandVariables(rules); err != nil {
 		return err
 	}
 	api, err := c.asTenant(time.Minute)
@@ -125,6 +147,8 @@ func (c *alertApply) Run(ctx context.Context) error {
 	var failures []error
 	for _, rule := range rules {
 		saved, err := put(ctx, rule)
+		warnings := saved.PutWarnings
+		saved.PutWarnings = nil
 		before, existed := unlisted[rule.Name]
 		delete(unlisted, rule.Name)
 		switch {
@@ -138,6 +162,9 @@ func (c *alertApply) Run(ctx context.Context) error {
 			fmt.Printf(report, rule.Name, "unchanged")
 		default:
 			fmt.Printf(report, rule.Name, "updated")
+		}
+		for _, warning := range warnings {
+			fmt.Fprintf(os.Stderr, "warning: %s: %s\n", rule.Name, warning)
 		}
 	}
 	if !c.Prune || failures != nil {

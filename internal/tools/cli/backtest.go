@@ -75,7 +75,7 @@ func (c *alertTest) backtest(ctx context.Context, api *client.Client, rule clien
 		}
 		return decodedAnswer(answer), nil
 	}}
-	if err := replay.Run(ctx, alert.Definition{SQL: rule.SQL, Every: rule.Every, For: rule.For, Labels: rule.Labels}, over, c.Evaluations); err != nil {
+	if err := replay.Run(ctx, alert.Definition{SQL: rule.SQL, Every: rule.Every, For: rule.For, Labels: rule.Labels, Annotations: rule.Annotations}, over, c.Evaluations); err != nil {
 		return err
 	}
 	changes := make([]client.Change, len(replay.Changes))

@@ -1,0 +1,88 @@
+package alert
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/lanternwatch/shardlog/internal/alert/notify"
+	"github.com/lanternwatch/shardlog/internal/alert/template"
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+)
+
+// Labels say which alert a row is, so all evaluators must expand them alike. Templates therefore wait for cluster version 4.
+// Until then a stored rule's labels stay as they were written, and its annotations have only their placeholders filled.
+
+// checkTemplates refuses a label or an annotation that can't work.
+func (d *Definition) checkTemplates() error {
+	for kind, texts := range d.texts {
+		for _, name := range slices.Sorted(maps.Keys(texts)) {
+			if err := template.Check(texts[name]); err != nil {
+				return apierr.New(apierr.BadRequest, "the template of the %s %q can't work: %v", kind, name, err)
+			}
+		}
+	}
+	return nil
+}
+
+func (d *Definition) texts(yield func(kind string, texts map[string]string) bool) {
+	_ = yield("label", d.Labels) && yield("annotation", d.Annotations)
+}
+
+// hasTemplates reports whether a definition needs cluster version 4.
+func (d *Definition) hasTemplates() bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(d.Labels)), template.HasActions) || needsExpansion(d.Annotations)
+}
+
+func needsExpansion(annotations map[string]string) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(annotations)), func(text string) bool { return !template.HasOnlyPlaceholders(text) })
+}
+
+// ruleLabels are a rule's own labels. The zero value has none.
+type ruleLabels struct {
+	fixed     map[string]string
+	templates map[string]*template.Template
+}
+
+// newRuleLabels takes a label that is no template as it is. Only an earlier release can have accepted one with braces.
+func newRuleLabels(written map[string]string, expands bool) (own ruleLabels) {
+	own.fixed, own.templates = map[string]string{}, map[string]*template.Template{}
+	for name, text := range written {
+		if t, err := template.Parse(text); expands && err == nil && template.HasActions(text) {
+			own.templates[name] = t
+		} else {
+			own.fixed[name] = text
+		}
+	}
+	return own
+}
+
+// addTo adds them to a row's labels, and they win. As in Prometheus, templates see only the row, and an empty result is no label.
+func (own ruleLabels) addTo(labels map[string]string, values string, now logtypes.Time) (err error) {
+	if len(own.templates) > 0 {
+		data := notify.TemplateData(encodeObject(labels), values, now)
+		for _, name := range slices.Sorted(maps.Keys(own.templates)) {
+			text, failure := own.templates[name].Expand(data, new(template.MaxQuotedBytes))
+			if failure != nil && err == nil {
+				// The reason is recorded, and erasure does not reach it, so it can't have the cause, which may quote a label.
+				err = fmt.Errorf("the template of the label %q fails on a row of the answer: check that its functions suit every label and value", name)
+			}
+			if labels[name] = text; text == "" {
+				delete(labels, name)
+			}
+		}
+	}
+	maps.Copy(labels, own.fixed)
+	return err
+}
+
+// withoutRow returns the labels of a change that is about the rule itself, or nothing if there are none.
+func (own ruleLabels) withoutRow() string {
+	labels := map[string]string{}
+	_ = own.addTo(labels, "", 0) // one that fails is left out
+	if len(labels) == 0 {
+		return ""
+	}
+	return encodeObject(labels)
+}
