@@ -48,7 +48,8 @@ func (d *directory) keepEnds(tenant shard.TenantID) error {
 	store := &Store{Log: e.cfg.Log, Layout: e.cfg.Layout}
 	var failure error
 	err := store.eachRule(d.ctx, tenant, func(rule *rules.Rule) { failure = cmp.Or(failure, d.giveUpBacklogs(rule)) })
-	if err = cmp.Or(err, failure); err == nil {
+	err = cmp.Or(err, failure)
+	if err == nil {
 		_, err = e.append(d.ctx, d.shard, &rules.PurgeTenant{Tenant: tenant, KeepsEnds: true})
 	}
 	for isOwed := true; err == nil && isOwed; {

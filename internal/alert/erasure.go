@@ -401,7 +401,8 @@ func (r *runner) endUnverified(rule *rules.Rule, s *schedule, unconfirmed []rule
 			return err
 		}
 		answered := rule.Now
-		if rule = r.recorded(); rule.Error == "" || rule.Now != answered {
+		rule = r.recorded()
+		if rule.Error == "" || rule.Now != answered {
 			return errSuperseded
 		}
 	}

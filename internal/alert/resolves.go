@@ -115,7 +115,8 @@ func (s *sender) sendOwedResolves(target rules.Target) time.Duration {
 	var err error
 	for began := time.Now(); err == nil && len(taken) < len(target.Resolves) && time.Since(began) < noteEvery; {
 		key := target.Resolves[len(taken)]
-		if err = s.try(maxTryTimeout, []notify.Message{notify.Resolve(r.id, key)}); err == nil {
+		err = s.try(maxTryTimeout, []notify.Message{notify.Resolve(r.id, key)})
+		if err == nil {
 			taken = append(taken, key)
 		}
 	}

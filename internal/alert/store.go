@@ -207,7 +207,8 @@ func (s *Store) PutRule(ctx context.Context, by control.Grant, name string, d De
 	if tooLarge != nil { // which must not refuse a repeat, and must void an earlier try
 		return reply, s.write(ctx, by, call, nil, func(context.Context) (shard.Record, error) { return nil, tooLarge })
 	}
-	if reply.Warnings, err = s.try(ctx, by, id, d); err != nil {
+	reply.Warnings, err = s.try(ctx, by, id, d)
+	if err != nil {
 		return reply, s.unlessMade(ctx, tenant.ID, call, err) // an earlier try may have been saved while the query still ran
 	}
 	err = s.write(ctx, by, call, nil, func(ctx context.Context) (shard.Record, error) { return s.replacement(ctx, by, id, d, call) })

@@ -68,7 +68,8 @@ func (own ruleLabels) addTo(labels map[string]string, values string, now logtype
 				// The reason is recorded, and erasure does not reach it, so it can't have the cause, which may quote a label.
 				err = fmt.Errorf("the template of the label %q fails on a row of the answer: check that its functions suit every label and value", name)
 			}
-			if labels[name] = text; text == "" {
+			labels[name] = text
+			if text == "" {
 				delete(labels, name)
 			}
 		}

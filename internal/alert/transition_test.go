@@ -86,11 +86,11 @@ func TestLabelsAreTemplatesFromVersion4(t *testing.T) {
 	if own := newRuleLabels(d.Labels, true).withoutRow(); own != `{"team":"db"}` {
 		t.Errorf("its being unknown has the labels %s", own)
 	}
-	if alerts, err = observed(t, d, false, "host:mixed n:number", rows[0]); err != nil || alerts[0].Labels != encodeObject(d.Labels) {
+	if alerts, err := observed(t, d, false, "host:mixed n:number", rows[0]); err != nil || alerts[0].Labels != encodeObject(d.Labels) {
 		t.Errorf("at version 3, got %+v, %v", alerts, err)
 	}
 	d.Labels["level"] = "{{ $labels.host | humanize }}"
-	if _, err = observed(t, d, true, "host:mixed n:number", rows[0]); err == nil || strings.Contains(err.Error(), "a:1") {
+	if _, err := observed(t, d, true, "host:mixed n:number", rows[0]); err == nil || strings.Contains(err.Error(), "a:1") {
 		t.Errorf("got %v, want an error that quotes no label", err)
 	}
 }

@@ -100,7 +100,8 @@ func present(values ...any) bool {
 }
 
 func (x *expansion) spend(cost int) error {
-	if x.spent += stepCost + cost; x.spent > budget {
+	x.spent += stepCost + cost
+	if x.spent > budget {
 		return errTooMuchWork
 	}
 	return nil
