@@ -14,13 +14,18 @@ import (
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
-// PutDashboard creates or replaces a dashboard, which is any JSON object.
+// PutDashboard creates or replaces a dashboard, which is a JSON object whose panels and variables have only keys that the page knows.
 func (s *Store) PutDashboard(ctx context.Context, by control.Grant, name string, document []byte) error {
 	document = bytes.TrimSpace(document)
 	if !json.Valid(document) || !utf8.Valid(document) || document[0] != '{' {
 		return apierr.New(apierr.BadRequest, "a dashboard must be one JSON object")
 	}
 	fits := by.Tenant.Limits.Check(quota.DashboardBytes, int64(len(document))) == nil // or else setDashboard refuses it unread
+	if fits {
+		if err := checkDashboardKeys(document); err != nil {
+			return err
+		}
+	}
 	if fits && !dashboardExistsFor(string(document), by.Datasets) {
 		return apierr.New(apierr.Forbidden, "the token is limited to %q, and the dashboard reads other datasets or has a statement that can't be read", by.Datasets)
 	}

@@ -33,7 +33,7 @@ func DashboardRevision(document string) Revision {
 
 type revisionKey struct{}
 
-// IfRevision returns a context in which a put is refused unless it replaces that revision. An empty one allows any.
+// IfRevision returns a context in which a put or a delete is refused unless it takes that revision. An empty one allows any.
 func IfRevision(ctx context.Context, wanted Revision) context.Context {
 	return context.WithValue(ctx, revisionKey{}, wanted)
 }

@@ -22,7 +22,7 @@ func (r revised) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
 	writeJSON(w, http.StatusOK, r.body)
 }
 
-// ifRevision returns the context for a put, with the request's condition if it has one.
+// ifRevision returns the context for a put or a delete, with the request's condition if it has one.
 func ifRevision(r *http.Request) context.Context {
 	return alert.IfRevision(r.Context(), alert.Revision(r.Header.Get(ifRevisionHeader)))
 }

@@ -38,6 +38,16 @@ func TestThePageShowsTheRightFigures(t *testing.T) {
 		"quiet":       testARulesPage,
 		"cut":         testATailOutlastsACut,
 		"logs":        testATraceFindsItsLogs,
+		"old":         testOldFiguresNeverPassForNew,
+		"unknown":     testSilencesThatCannotBeRead,
+		"hung":        testAHungTailAndList,
+		"retry":       testADashboardThatFailedToLoad,
+		"panel":       testSavingAChangedPanel,
+		"unseen":      testDeletesTakeOnlyWhatWasShown,
+		"keys":        testUnknownKeysAreMarked,
+		"hour":        testASilenceOfAnyLength,
+		"forms":       testFormsAreNotLostUnasked,
+		"reader":      testAReaderIsOfferedNoChanges,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

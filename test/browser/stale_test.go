@@ -18,10 +18,9 @@ func testRefreshWhileReading(s shop) {
 	s.eval("getSelection().empty()")
 
 	// While replies are held up, the state is marked as old.
-	s.eval(`{ const real = fetch, held = new Promise(resolve => window.release = resolve);
-		window.fetch = (...call) => held.then(() => real(...call)); }`)
+	s.hold("")
 	s.see("#rules .age", "not current: as of")
-	s.eval("release()")
+	s.release()
 	s.await(`!$('.age') && text('#rules')`, "firing")
 
 	s.putDashboard("d", "", `{"title": "Requests", "kind": "number", "search": {"dataset": "requests"}}, {"title": "Latest", "kind": "events", "search": {"dataset": "requests"}}`)

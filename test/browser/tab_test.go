@@ -195,13 +195,18 @@ func (p tab) press(keys string) {
 	p.must(chromedp.Do(p.ctx, chromedp.KeyEvent(keys)))
 }
 
+// photograph waits until nothing is loading.
 func (p tab) photograph(name string) {
+	if os.Getenv("SHARDLOG_SCREENSHOTS") != "" && !p.t.Failed() {
+		p.await(`document.querySelectorAll('[aria-busy=true]').length === 0`, "true")
+	}
+	p.photographAsItIs(name)
+}
+
+func (p tab) photographAsItIs(name string) {
 	dir := os.Getenv("SHARDLOG_SCREENSHOTS")
 	if dir == "" {
 		return
-	}
-	if !p.t.Failed() {
-		p.await(`document.querySelectorAll('[aria-busy=true]').length === 0`, "true")
 	}
 	png, err := chromedp.Run(p.ctx, chromedp.CaptureScreenshot())
 	p.must(err)
@@ -227,4 +232,40 @@ func (p tab) typeSQL(text string) {
 	p.await(`{ const e = `+content+`; e?.focus(); return !!e; }`, "true")
 	p.press(kb.End + text)
 	p.await(content+".textContent.endsWith("+literal(text)+")", "true")
+}
+
+// intercept has a script answer the page's requests whose paths hold some text. In it, real() makes the request.
+func (p tab) intercept(path, script string) {
+	p.t.Helper()
+	p.eval(fmt.Sprintf(`{ window.realFetch ??= fetch;
+		window.fetch = async (path, options) => {
+			const real = () => realFetch(path, options);
+			return path.includes(%s) ? %s : real();
+		}; }`, literal(path), script))
+}
+
+// hold keeps the requests whose paths hold some text waiting, until release.
+func (p tab) hold(path string) {
+	p.t.Helper()
+	p.eval(`{ window.held = new Promise(resolve => window.letGo = resolve); }`)
+	p.intercept(path, "held.then(real)")
+}
+
+// fail makes the requests whose paths hold some text fail, until release.
+func (p tab) fail(path string) {
+	p.t.Helper()
+	p.intercept(path, "Promise.reject(new TypeError('offline'))")
+}
+
+// release ends what hold, fail or intercept began.
+func (p tab) release() {
+	p.t.Helper()
+	p.eval(`{ window.fetch = realFetch; window.letGo?.(); }`)
+}
+
+// seeVisible waits until what an element lets the user see matches a regular expression, even while it is loading.
+func (p tab) seeVisible(selector, pattern string) {
+	p.t.Helper()
+	p.await(fmt.Sprintf(`{ const seen = document.querySelector(%s)?.innerText.replace(/\s+/g, ' ').trim();
+		return new RegExp(%s).test(seen) ? '«matches»' : seen; }`, literal(selector), literal(pattern)), "«matches»")
 }

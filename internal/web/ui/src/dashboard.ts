@@ -1,6 +1,7 @@
 // The document that the page saves as a dashboard. docs/page.md describes it.
 import {call} from './api';
-import {loadRevised, saveOver, type Revised} from './saved';
+import {describeUnknown, sift} from './keys';
+import {loadRevised, saveOver, storedDashboard, type Revised} from './saved';
 import {describeMeasure, groupingsOf, listOf, measuresOf, readSearch, textOf, withParts, type Search} from './search';
 import {messageOf, toJSON} from './values';
 import type {Variable} from './variables';
@@ -18,8 +19,8 @@ interface Unreadable {
   error: string;
 }
 
-/** raw is the panel as it was read, whose other keys are saved again. */
-export type Panel = {title: string; width: number; raw?: {search?: object}} & (Content | Unreadable);
+/** raw is the panel as it was read. A panel with unknown keys shows no figure unasked, since one of them may be a misspelt filter. */
+export type Panel = {title: string; width: number; raw?: object; unknownKeys?: string[]} & (Content | Unreadable);
 
 /** shownBy leaves out of a search what a kind of panel can't show. */
 export function shownBy(kind: SearchKind, search: Search): Search {
@@ -51,31 +52,48 @@ export const emptyDashboard: Dashboard = {version: 1, variables: [], panels: []}
 const maxPanels = 60;
 const maxVariables = 12;
 
+function readContent(raw: any): Content {
+  const isSQL = sqlKinds.includes(raw?.kind);
+  if (!isSQL && !searchKinds.includes(raw?.kind))
+    throw new Error(`Its kind must be one of ${[...searchKinds, ...sqlKinds].join(', ')}.`);
+  const misplaced = isSQL ? 'search' : 'sql';
+  if (raw[misplaced]) throw new Error(`A panel of the kind “${raw.kind}” can’t have “${misplaced}”.`);
+  return isSQL ? {kind: raw.kind, sql: textOf(raw.sql)} : {kind: raw.kind, search: readSearch(raw.search)};
+}
+
 function readPanel(raw: any): Panel {
-  const common = {title: textOf(raw?.title), width: [3, 4, 6, 8, 12].includes(raw?.width) ? raw.width : 6, raw};
-  if (sqlKinds.includes(raw?.kind)) return {...common, kind: raw.kind, sql: textOf(raw.sql)};
+  const {unknown, mistyped} = sift(raw, 'panel');
+  const width = [3, 4, 6, 8, 12].includes(raw?.width) ? raw.width : 6;
+  const common = {title: textOf(raw?.title), width, raw, unknownKeys: unknown.length > 0 ? unknown : undefined};
   try {
-    if (!searchKinds.includes(raw?.kind)) throw new Error(`Its kind must be one of ${[...searchKinds, ...sqlKinds].join(', ')}.`);
-    return {...common, kind: raw.kind, search: readSearch(raw.search)};
+    if (mistyped.length > 0) throw new Error(mistyped[0]);
+    return {...common, ...readContent(raw)};
   } catch (error) {
-    return {
-      ...common,
-      kind: 'unreadable',
-      error: `The panel ${common.title && `“${common.title}” `}can’t be read. ${messageOf(error)}`,
-    };
+    return {...common, kind: 'unreadable', error: `${nameOf(common)} can’t be read. ${messageOf(error)}`};
   }
 }
 
-/** documentOf is the reverse of readDashboard. */
-export function documentOf(dashboard: Dashboard) {
-  const written = ({raw, ...panel}: Panel) =>
-    panel.kind === 'unreadable'
-      ? Object.assign({}, raw, {title: panel.title, width: panel.width})
-      : {...raw, sql: undefined, ...panel, search: 'search' in panel ? {...raw?.search, ...panel.search} : undefined};
-  return {...dashboard, panels: dashboard.panels.map(written)};
+const nameOf = ({title}: {title: string}) => (title ? `The panel “${title}”` : 'The panel');
+
+/** A panel that was read is saved as it was, but for its title and width. Nothing is dropped from it unasked. */
+function writePanel({raw, title, width, ...content}: Panel): object {
+  return raw === undefined ? sift({title, width, ...content}, 'panel').known : Object.assign({}, raw, {title, width});
 }
 
-/** readDashboard checks a document, since the API keeps any JSON object. */
+export const withoutUnknownKeys = (panel: Panel) => readPanel(sift(writePanel(panel), 'panel').known);
+
+export const unknownKeysOfPanel = (panel: Panel) =>
+  panel.unknownKeys && `${nameOf(panel)} has ${describeUnknown(panel.unknownKeys)}.`;
+
+export function unknownKeysOfVariable(variable: Variable): string | undefined {
+  const {unknown} = sift(variable, 'variable');
+  return unknown.length > 0 ? `The variable “${variable.field}” has ${describeUnknown(unknown)}.` : undefined;
+}
+
+/** documentOf is the reverse of readDashboard. */
+export const documentOf = (dashboard: Dashboard) => ({...dashboard, panels: dashboard.panels.map(writePanel)});
+
+/** readDashboard checks a document, since the API checks only the keys of its panels and variables. */
 export function readDashboard(raw: any): Dashboard {
   if (raw?.version !== 1 || !Array.isArray(raw.panels))
     throw new Error('This is not a dashboard: it needs "version": 1 and "panels".');
@@ -91,10 +109,14 @@ export async function listDashboards(signal?: AbortSignal) {
 }
 
 export async function loadDashboard(name: string, signal?: AbortSignal): Promise<Revised<Dashboard>> {
-  const {content, revision} = await loadRevised('dashboard', name, signal);
+  const {content, revision} = await loadRevised(storedDashboard(name), signal);
   return {content: readDashboard(content), revision};
 }
 
 export async function saveDashboard(name: string, {content, revision}: Revised<Dashboard>) {
-  await saveOver('dashboard', name, {content: documentOf(readDashboard(documentOf(content))), revision});
+  const document = documentOf(content);
+  const {panels, variables} = readDashboard(document);
+  const unknown = [...panels.map(unknownKeysOfPanel), ...variables.map(unknownKeysOfVariable)].find(Boolean);
+  if (unknown) throw new Error(`Not saved. ${unknown} Correct or remove that first.`);
+  await saveOver(storedDashboard(name), {content: document, revision});
 }

@@ -27,8 +27,11 @@ export const loadFieldNames = async (dataset: string, signal?: AbortSignal) =>
 /** loadDerived returns those of some names that are derived fields, which SELECT * leaves out. */
 export async function loadDerived(dataset: string, names: string[]): Promise<string[]> {
   if (names.length === 0) return [];
-  // That call needs every shard. Without it, the events are still shown as they are stored.
-  const {derived = {}} = await call<{derived?: object}>(pathOf('datasets', dataset)).catch(() => ({derived: {}}));
+  const {derived = {}} = await call<{derived?: object}>(pathOf('datasets', dataset)).catch((error) => {
+    // That call needs every shard. Without one, the events are still shown as they are stored, and marked as partial.
+    if (error instanceof APIError && error.status === 503) return {derived: {}};
+    throw error;
+  });
   return names.filter((wanted) => Object.hasOwn(derived, wanted));
 }
 
@@ -79,7 +82,7 @@ export function useChecked(search: Search, refreshes: number): Checked {
   // It is checked again now and then, since a failure may pass, and a field may come to be.
   const tick = useTick(10_000, needsCluster);
   const loaded = useLoad([dataset, words, unknown_fields], recheck, {...tick, count: tick.count + refreshes});
-  if (needsCluster && (loaded.outdated || !loaded.value)) return {notes: [], error: loaded.outdated ? undefined : loaded.error};
+  if (needsCluster && !loaded.value) return {notes: [], error: loaded.error};
   const fields = needsCluster ? loaded.value! : [];
   try {
     return {search: {...search, fields}, notes: readWords(words, fields).notes};

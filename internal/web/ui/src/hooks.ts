@@ -6,20 +6,27 @@ import {messageOf, toJSON} from './values';
 
 /** A Loaded never has both a value and an error: what a failed refresh would have replaced is gone. */
 export interface Loaded<T> {
+  /** The value and the error are always those of the present inputs. */
   value?: T;
   error?: string;
-  /** The value or error is that of other inputs, and those now wanted are loading. */
-  outdated: boolean;
+  /** The value for earlier inputs. It is never shown, and only keeps the layout still while the next one loads. */
+  placeholder?: T;
+  /** The user is waiting for a load, since the inputs have changed or they have asked for one. */
+  busy: boolean;
   /** When the value was asked for, in the cluster's time. */
   asOf: number;
-  /** The tick that should keep it fresh. */
-  tick?: Tick;
+  /** When a newer value should have come, which is Infinity if none is expected. */
+  dueAt: number;
+  /** Its refreshes wait for the user. */
+  paused: boolean;
   reload(): void;
 }
 
 /** A Tick tells when to load again. */
 export interface Tick {
   count: number;
+  /** How often the user has asked for a refresh. That starts a load even if one is under way. */
+  refreshes?: number;
   /** How often it counts, if it is on. */
   everyMs?: number;
   /** It is on, but waits for the user. */
@@ -31,8 +38,9 @@ export interface Tick {
 /** useLoad runs load whenever inputs change, and again when tick counts, unless a load is under way. */
 export function useLoad<T>(inputs: unknown, load: (signal: AbortSignal) => Promise<T>, tick?: Tick): Loaded<T> {
   const [reloads, setReloads] = useState(0);
-  const key = toJSON([inputs, reloads]);
-  const [result, setResult] = useState<{key?: string; value?: T; error?: string; asOf: number}>({asOf: 0});
+  const question = toJSON([inputs]);
+  const key = toJSON([question, reloads, tick?.refreshes]);
+  const [result, setResult] = useState<{question?: string; key?: string; value?: T; error?: string; asOf: number}>({asOf: 0});
   const latest = useRef({key: '', restUntil: 0, controller: new AbortController()});
 
   useEffect(() => {
@@ -44,7 +52,7 @@ export function useLoad<T>(inputs: unknown, load: (signal: AbortSignal) => Promi
     const finish = (outcome: {value: T} | {error: string}) => {
       const tookMs = performance.now() - began;
       attempt.restUntil = performance.now() + (tick?.rest ?? 0) * tookMs;
-      if (!attempt.controller.signal.aborted) setResult({key, asOf: now() - tookMs, ...outcome});
+      if (!attempt.controller.signal.aborted) setResult({question, key, asOf: now() - tookMs, ...outcome});
     };
     Promise.resolve(attempt.controller.signal)
       .then(load)
@@ -55,8 +63,32 @@ export function useLoad<T>(inputs: unknown, load: (signal: AbortSignal) => Promi
   }, [key, tick?.count]);
   useEffect(() => () => latest.current.controller.abort(), []);
 
-  const {value, error, asOf} = result;
-  return {value, error, asOf, tick, outdated: result.key !== key, reload: () => setReloads((n) => n + 1)};
+  const busy = result.key !== key;
+  const busySince = useMemo(now, [busy]);
+  const graceMs = 500;
+  const answers = result.question === question;
+  return {
+    value: answers ? result.value : undefined,
+    error: busy ? undefined : result.error,
+    placeholder: answers ? undefined : result.value,
+    busy,
+    asOf: result.asOf,
+    dueAt: Math.min(result.asOf + 2 * (tick?.everyMs ?? Infinity) + 1000, busy ? busySince + graceMs : Infinity),
+    paused: !!tick?.paused,
+    reload: () => setReloads((n) => n + 1),
+  };
+}
+
+/** useHasPassed reports whether the cluster's time has reached a moment, and draws again when it does. */
+export function useHasPassed(moment: number): boolean {
+  const leftMs = moment - now();
+  const [, redraw] = useState({});
+  useEffect(() => {
+    if (leftMs <= 0 || leftMs === Infinity) return;
+    const timer = setTimeout(() => redraw({}), leftMs);
+    return () => clearTimeout(timer);
+  });
+  return leftMs <= 0;
 }
 
 /** useTick counts up while the tab is seen, unless it must wait. */
@@ -95,9 +127,9 @@ export interface Clock {
 
 /** A range that ends now moves on with each new question, whether or not it is live. */
 export function useClock(range: Range, live: boolean, question?: unknown): Clock {
-  // The rest keeps a slow query from occupying the cluster.
-  const tick = {...useTick(5000, live && 'last' in range, isReading), rest: 3};
   const [refreshes, setRefreshes] = useState(0);
+  // The rest keeps a slow query from occupying the cluster.
+  const tick = {...useTick(5000, live && 'last' in range, isReading), rest: 3, refreshes};
   const period = useMemo(() => resolve(range, now()), [toJSON([range, question]), tick.count, refreshes]);
   return {range, period, tick, refreshes, refresh: () => setRefreshes((n) => n + 1)};
 }
@@ -142,7 +174,7 @@ export function useAnswers<T>(
     }, period);
     return {data, coverage: coverageOf(answers, period)};
   };
-  return useLoad([inputs, clock.range, clock.refreshes], loadCovered, clock.tick);
+  return useLoad([inputs, clock.range], loadCovered, clock.tick);
 }
 
 function coverageOf(answers: Answer[], period: Period): Coverage {

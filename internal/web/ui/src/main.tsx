@@ -4,8 +4,9 @@ import {call, tokens, type Role} from './api';
 import {Failure} from './components/Answered';
 import {useLoad} from './hooks';
 import {currentLink, href, type Link} from './link';
+import {SignedIn} from './rights';
 import {comeBack, describeRights, type Choice, type Me} from './signin';
-import {mayLeave} from './unsaved';
+import {mayGoTo, mayLeave} from './unsaved';
 import {messageOf} from './values';
 import {Alerts} from './views/Alerts';
 import {Cluster} from './views/Cluster';
@@ -101,9 +102,9 @@ function App({start}: {start: Start}) {
     document.title = [link.get('dashboard') ?? link.get('rule') ?? link.get('dataset'), 'Shardlog'].filter(Boolean).join(' · ');
   });
   const own = tokens.get('tenant');
-  const loaded = useLoad(own, async (signal) => (own ? call<Me>('me', {signal}) : undefined));
-  const me = loaded.outdated ? undefined : loaded.value;
+  const me = useLoad(own, async (signal) => (own ? call<Me>('me', {signal}) : undefined)).value;
   const signOut = () => {
+    if (!mayGoTo(new URLSearchParams())) return;
     // The browser forgets the token whether or not the cluster hears of this.
     if (me?.person) call('me', {method: 'DELETE'}).catch(() => {});
     tokens.drop('tenant');
@@ -140,7 +141,9 @@ function App({start}: {start: Start}) {
       {token ? (
         // With another token, nothing that was loaded may stay.
         <Boundary key={token} link={link}>
-          <View link={link} />
+          <SignedIn.Provider value={me}>
+            <View link={link} />
+          </SignedIn.Provider>
         </Boundary>
       ) : (
         <SignIn role={role} refusal={refusal} choice={choice} onDone={() => redraw()} />

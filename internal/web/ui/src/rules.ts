@@ -1,5 +1,5 @@
 // Alert rules, as docs/alerts.md describes them.
-import {saveOver, type Revised} from './saved';
+import {saveOver, storedRule, type Revised} from './saved';
 import {groupingsOf, type Search} from './search';
 import {intervalSQL, measureSQL, name, placesOf, sourceSQL} from './sql';
 import type {Value} from './values';
@@ -56,7 +56,7 @@ export interface RuleChange {
 export async function saveRule({content: rule, revision}: Revised<Rule>) {
   const {sql, every, unknown_fields, erase_labels, weighted, paused, labels, annotations, notify} = rule;
   const content = {sql, every, for: rule.for, unknown_fields, erase_labels, weighted, paused, labels, annotations, notify};
-  await saveOver('rule', rule.name, {content, revision});
+  await saveOver(storedRule(rule.name), {content, revision});
 }
 
 /** A Condition turns a search into a rule: its first measure over the last windowMs is compared with a threshold. */

@@ -1,5 +1,6 @@
-// Rules and dashboards are saved only over the revision that the user saw, unless they agree to more.
+// The page replaces or deletes only the version of a thing that it showed. For any other version it asks first.
 import {APIError, call, pathOf} from './api';
+import {toJSON} from './values';
 
 export interface Revised<T> {
   content: T;
@@ -9,34 +10,66 @@ export interface Revised<T> {
 /** noRevision is that of something which does not exist. */
 export const noRevision = 'none';
 
-const collections = {rule: 'alerts', dashboard: 'dashboards'};
+/** A Stored is a thing in the cluster that other people may change too. */
+export interface Stored {
+  noun: string;
+  name: string;
+  path: string;
+  /** Is set if the API keeps no revisions of it. It is then read just before a change, and its content serves as its revision. */
+  read?(): Promise<unknown>;
+}
 
-type Kind = keyof typeof collections;
+export const storedRule = (name: string): Stored => ({noun: 'rule', name, path: pathOf('alerts', name)});
 
-export async function loadRevised<T>(kind: Kind, name: string, signal?: AbortSignal): Promise<Revised<T>> {
+export const storedDashboard = (name: string): Stored => ({noun: 'dashboard', name, path: pathOf('dashboards', name)});
+
+export const revisionOfContent = (content: unknown) => (content === undefined ? noRevision : toJSON(content));
+
+export async function loadRevised<T>({path}: Stored, signal?: AbortSignal): Promise<Revised<T>> {
   let revision = '';
   const onReply = (reply: Response) => (revision = reply.headers.get('Shardlog-Revision') ?? '');
-  const content = await call<T>(pathOf(collections[kind], name), {signal, onReply});
+  const content = await call<T>(path, {signal, onReply});
   return {content, revision};
 }
 
-/** saveOver asks before it replaces any other revision, and fails if the user declines. */
-export async function saveOver(kind: Kind, name: string, {content, revision}: Revised<unknown>) {
-  const path = pathOf(collections[kind], name);
-  try {
-    await call(path, {method: 'PUT', body: content, headers: {'Shardlog-If-Revision': revision}});
-  } catch (error) {
-    if (!(error instanceof APIError && error.status === 409)) throw error;
-    const theirs = await loadRevised(kind, name).catch(unlessMissing);
-    const question = !theirs
-      ? `Someone has deleted this ${kind} since you opened it. Create it again?`
-      : revision === noRevision
-        ? `Replace the ${kind} “${name}”?`
-        : `Someone has changed this ${kind} since you opened it. Replace their version?`;
-    if (!confirm(question)) throw new Error(`Not saved: ${error.message}.`);
-    await saveOver(kind, name, {content, revision: theirs?.revision ?? noRevision});
-  }
+async function currentRevision(stored: Stored): Promise<string> {
+  if (stored.read) return revisionOfContent(await stored.read().catch(unlessMissing));
+  return (await loadRevised(stored).catch(unlessMissing))?.revision ?? noRevision;
 }
+
+export const changedByOthers = (noun: string) => `Someone has changed this ${noun} since you opened it.`;
+
+function questionAbout({noun, name}: Stored, isDelete: boolean, seen: string, current: string): string {
+  if (isDelete) return `${changedByOthers(noun)} Delete their version too?`;
+  if (current === noRevision) return `Someone has deleted this ${noun} since you opened it. Create it again?`;
+  return seen === noRevision ? `Replace the ${noun} “${name}”?` : `${changedByOthers(noun)} Replace their version?`;
+}
+
+/** change puts a body, or deletes if there is none. It fails if the user declines, and gives undefined if there is nothing to delete. */
+async function change<T>(stored: Stored, seen: string, body?: unknown): Promise<T | undefined> {
+  const isDelete = body === undefined;
+  let current = stored.read ? await currentRevision(stored) : seen;
+  if (current === seen) {
+    try {
+      const headers = stored.read ? undefined : {'Shardlog-If-Revision': seen};
+      return await call<T>(stored.path, {method: isDelete ? 'DELETE' : 'PUT', body, headers});
+    } catch (error) {
+      if (!(error instanceof APIError && error.status === 409)) throw error;
+      current = await currentRevision(stored);
+      if (current === seen) throw error;
+    }
+  }
+  if (isDelete && current === noRevision) return undefined;
+  if (!confirm(questionAbout(stored, isDelete, seen, current))) {
+    const reason = current === noRevision ? 'has been deleted' : seen === noRevision ? 'exists already' : 'has changed';
+    throw new Error(`Not ${isDelete ? 'deleted' : 'saved'}: the ${stored.noun} ${reason}.`);
+  }
+  return change(stored, current, body);
+}
+
+export const saveOver = <T>(stored: Stored, {content, revision}: Revised<unknown>) => change<T>(stored, revision, content);
+
+export const deleteSeen = <T>(stored: Stored, revision: string) => change<T>(stored, revision);
 
 /** unlessMissing passes on every error but a 404. */
 export function unlessMissing(error: unknown): undefined {

@@ -27,10 +27,10 @@ const units: [string, number][] = [
   ['ms', 1],
 ];
 
-/** parseDuration reads a whole number with a unit, and gives NaN for anything else. */
+/** parseDuration reads whole numbers with units, as in 15m or 1h30m, and gives NaN for anything else. */
 export function parseDuration(text: string): number {
-  const [, count, unit] = /^([1-9]\d{0,3})(s|m|h|d)$/.exec(text) ?? [];
-  return Number(count) * (units.find(([name]) => name === unit)?.[1] ?? NaN);
+  const [, ...counts] = /^(?:(\d{1,4})d)?(?:(\d{1,4})h)?(?:(\d{1,4})m)?(?:(\d{1,4})s)?$/.exec(text) ?? [];
+  return counts.reduce((sum, count, i) => sum + Number(count ?? 0) * units[i][1], 0) || NaN;
 }
 
 export function formatDuration(ms: number): string {
@@ -61,6 +61,10 @@ export const iso = (time: number) => new Date(time).toISOString().replace('.000Z
 export const formatTime = (time: number) => iso(time).replace('T', ' ').replace('Z', '');
 
 export const formatSecond = (time: number) => formatTime(floorTo(time, second));
+
+/** formatRecent leaves out the date, if it is that of now. */
+export const formatRecent = (time: number, now: number) =>
+  formatSecond(time).slice(floorTo(time, day) === floorTo(now, day) ? 11 : 0);
 
 /** formatStamp shows an RFC 3339 time to the second. */
 export const formatStamp = (stamp: string) => formatSecond(Date.parse(stamp));

@@ -16,9 +16,13 @@ export function useUnsaved(loses: Loses) {
 
 const wouldLose = (next: Link) => [...guards].some((loses) => loses(next));
 
+export const agreesToLose = () => confirm('Leave, and lose your changes?');
+
+export const mayGoTo = (next: Link) => !wouldLose(next) || agreesToLose();
+
 /** mayLeave puts the address back if the user would rather stay. */
 export function mayLeave({oldURL}: HashChangeEvent): boolean {
-  if (!wouldLose(currentLink()) || confirm('Leave, and lose your changes?')) return true;
+  if (mayGoTo(currentLink())) return true;
   history.pushState(null, '', oldURL);
   return false;
 }

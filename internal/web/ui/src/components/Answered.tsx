@@ -1,8 +1,7 @@
 import type {ComponentChildren} from 'preact';
-import {useEffect, useState} from 'preact/hooks';
 import {now} from '../api';
-import type {Coverage, Covered, Loaded} from '../hooks';
-import {formatSecond, formatStamp} from '../time';
+import {useHasPassed, type Coverage, type Covered, type Loaded} from '../hooks';
+import {formatRecent, formatSecond} from '../time';
 import {clip, figure} from '../values';
 
 export function Failure({error}: {error?: string}) {
@@ -14,31 +13,42 @@ export function Failure({error}: {error?: string}) {
   );
 }
 
-/** Age marks a value that should have been refreshed by now, whatever has kept it from that. */
-function Age({asOf, everyMs, paused}: {asOf: number; everyMs: number; paused?: boolean}) {
-  const freshForMs = asOf + 2 * everyMs + 1000 - now();
-  const [, redraw] = useState({});
-  useEffect(() => {
-    if (freshForMs <= 0) return;
-    const timer = setTimeout(() => redraw({}), freshForMs);
-    return () => clearTimeout(timer);
-  });
-  if (freshForMs > 0 && !paused) return null;
-  return (
-    <span class="badge warn age" role="status">
-      {paused ? 'paused' : 'not current'}: as of {formatSecond(asOf).slice(11)} UTC
-    </span>
-  );
+/** A value that nothing refreshes shows its time once it is this old. */
+const datedAfterMs = 10_000;
+
+interface AwaitProps<T> {
+  loaded: Loaded<T>;
+  /** The children say themselves when the value is from. */
+  selfDated?: boolean;
+  children: (value: T, isCurrent: boolean) => ComponentChildren;
 }
 
-/** Await shows a value, or else why there is none. */
-export function Await<T>({loaded, children}: {loaded: Loaded<T>; children: (value: T) => ComponentChildren}) {
-  const {value, error, outdated, asOf, tick} = loaded;
-  if (error !== undefined && !outdated) return <Failure error={`No answer: ${error}`} />;
+/**
+ * Await shows a value, or else why there is none. No value passes for a newer one: that of other inputs is hidden,
+ * one that should have been replaced by now is marked "not current", and one that is never refreshed shows its time.
+ */
+export function Await<T>({loaded, selfDated, children}: AwaitProps<T>) {
+  const {value, placeholder, error, busy, asOf, dueAt, paused} = loaded;
+  const isWaiting = paused && !busy;
+  const isLate = useHasPassed(dueAt) && !isWaiting;
+  const isDated = useHasPassed(selfDated || (dueAt < Infinity && !busy) ? Infinity : asOf + datedAfterMs);
+  if (error !== undefined) return <Failure error={`No answer: ${error}`} />;
+  const isLoading = value === undefined;
+  const shown = isLoading ? placeholder : value;
+  const mark = isWaiting ? 'paused: ' : isLate ? 'not current: ' : '';
   return (
-    <div class="awaited" aria-busy={outdated}>
-      {value === undefined ? <p class="empty">Loading…</p> : children(value)}
-      {value !== undefined && !outdated && tick?.everyMs && <Age asOf={asOf} everyMs={tick.everyMs} paused={tick.paused} />}
+    <div class={isLoading ? 'awaited loading' : 'awaited'} aria-busy={busy}>
+      {shown !== undefined && (
+        <div class="held" inert={isLoading}>
+          {children(shown, !isLoading && !isLate)}
+        </div>
+      )}
+      {isLoading && <p class="empty">Loading…</p>}
+      {!isLoading && (mark || isDated) && (
+        <span class={mark ? 'badge warn age' : 'badge age'} role="status">
+          {mark}as of {formatRecent(asOf, now())} UTC
+        </span>
+      )}
     </div>
   );
 }
@@ -53,8 +63,8 @@ interface Props<T> {
 /** Answered is the only way in which the results of queries reach the screen. */
 export function Answered<T>({loaded, quiet, children}: Props<T>) {
   return (
-    <Await loaded={loaded}>
-      {({data, coverage}) => (
+    <Await loaded={loaded} selfDated={!quiet}>
+      {({data, coverage}, isCurrent) => (
         <div class={coverage.partial ? 'answer partial' : 'answer'}>
           {coverage.partial && (
             <p class="notice warn" role="alert">
@@ -62,22 +72,23 @@ export function Answered<T>({loaded, quiet, children}: Props<T>) {
             </p>
           )}
           {coverage.warnings.map((warning) => (
-            <p class="notice">{clip(warning, 500)}</p>
+            <p class="notice warn">{clip(warning, 500)}</p>
           ))}
           {children(data, coverage)}
-          {!quiet && <Footnote coverage={coverage} />}
+          {!quiet && <Footnote {...{coverage, isCurrent}} />}
         </div>
       )}
     </Await>
   );
 }
 
-function Footnote({coverage}: {coverage: Coverage}) {
+function Footnote({coverage, isCurrent}: {coverage: Coverage; isCurrent: boolean}) {
+  const state = !isCurrent ? 'not current' : coverage.partial ? 'partial' : 'complete';
   const hasExpired = coverage.expiredBefore > coverage.period.from;
   return (
     <p class="footnote">
-      <span class={coverage.partial ? 'dot warn' : 'dot good'}>{coverage.partial ? 'partial' : 'complete'}</span> as of{' '}
-      {formatStamp(coverage.now).slice(11)} · {figure(Math.ceil(coverage.elapsedMs))} ms
+      <span class={state === 'complete' ? 'dot good' : 'dot warn'}>{state}</span> as of{' '}
+      {formatRecent(Date.parse(coverage.now), now())} · {figure(Math.ceil(coverage.elapsedMs))} ms
       {coverage.weighted && ' · weighted'}
       {hasExpired && ` · events before ${formatSecond(coverage.expiredBefore)} have expired`}
     </p>

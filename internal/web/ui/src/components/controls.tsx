@@ -4,6 +4,7 @@ import type {Column} from '../api';
 import {useAction} from '../hooks';
 import type {Filter} from '../search';
 import {isNameable} from '../sql';
+import {agreesToLose} from '../unsaved';
 import {clip, figure, label, type Value} from '../values';
 import {Failure} from './Answered';
 
@@ -76,18 +77,22 @@ export function submitting(action: () => void) {
 interface DialogProps {
   title: string;
   action: string;
+  /** It holds work that would be lost, so Escape asks first. */
+  isChanged?: boolean;
   onSubmit(): Promise<unknown>;
   onClose(): void;
   children: ComponentChildren;
 }
 
 /** Dialog is a modal form. It stays open, with the error, if onSubmit fails. */
-export function Dialog({title, action, onSubmit, onClose, children}: DialogProps) {
+export function Dialog({title, action, isChanged, onSubmit, onClose, children}: DialogProps) {
   const element = useRef<HTMLDialogElement>(null);
   const {busy, error, run} = useAction();
   useEffect(() => element.current?.showModal(), []);
+  // A browser may close a dialog on Escape whatever its "cancel" handler does, so it is opened again.
+  const onEscaped = () => (isChanged && !agreesToLose() ? element.current?.showModal() : onClose());
   return (
-    <dialog ref={element} onClose={onClose} data-pauses-refresh>
+    <dialog ref={element} onClose={onEscaped} data-pauses-refresh>
       <form class="stack" onSubmit={submitting(() => run(() => onSubmit().then(onClose)))}>
         <h2>{title}</h2>
         {children}

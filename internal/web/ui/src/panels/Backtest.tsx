@@ -59,9 +59,9 @@ export function Backtest({rule}: {rule: Rule}) {
 }
 
 function Timeline({rule, lengthMs}: {rule: Rule; lengthMs: number}) {
-  const loaded = useLoad(rule.sql, (signal) => evaluate(rule, lengthMs, signal));
+  const loaded = useLoad([rule.sql, rule.weighted, rule.unknown_fields], (signal) => evaluate(rule, lengthMs, signal));
   return (
-    <Await loaded={loaded}>
+    <Await loaded={loaded} selfDated>
       {(results) => {
         const failed = results.filter((result) => result.state === 'unknown');
         return (

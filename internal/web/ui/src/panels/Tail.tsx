@@ -1,17 +1,18 @@
 // A search's events as they are saved, whatever their times.
 import type {JSX} from 'preact';
 import {useEffect, useMemo, useState} from 'preact/hooks';
-import {APIError, call, pathOf} from '../api';
+import {APIError, call, now, pathOf} from '../api';
 import {Failure} from '../components/Answered';
 import {Table, type OnFilter} from '../components/controls';
 import {loadDerived} from '../fields';
-import {isReading, useLoad} from '../hooks';
+import {isReading, useHasPassed, useLoad} from '../hooks';
 import type {Search} from '../search';
 import {conditionSQL} from '../sql';
+import {formatRecent} from '../time';
 import {clip, figure, messageOf, several, toJSON, type Value} from '../values';
 import {EventRow, headsOf, type LogEvent} from './Events';
 
-const [everyMs, pageEvents, keptEvents] = [500, 2000, 5000];
+const [everyMs, pageEvents, keptEvents, lateAfterMs] = [500, 2000, 5000, 5000];
 
 interface Page {
   events: Record<string, Value>[];
@@ -28,10 +29,12 @@ interface Followed {
   missed: number;
   warnings: string[];
   status: 'starting' | 'following' | 'behind' | 'paused';
+  /** When the last page came. */
+  asOf: number;
   error?: string;
 }
 
-const nothingYet: Followed = {events: [], count: 0, missed: 0, warnings: [], status: 'starting'};
+const nothingYet: Followed = {events: [], count: 0, missed: 0, warnings: [], status: 'starting', asOf: Infinity};
 
 /** follow reads on while the user is reading, so that nothing is missed, but shows what it has read only afterwards. */
 async function follow(search: Search, signal: AbortSignal, show: (followed: Followed) => void) {
@@ -48,6 +51,7 @@ async function follow(search: Search, signal: AbortSignal, show: (followed: Foll
         missed: read.missed + page.missed,
         warnings: [...new Set([...read.warnings, ...page.warnings])].slice(-10),
         status: page.more ? 'behind' : 'following',
+        asOf: now(),
       };
     } catch (error) {
       read = {...read, error: messageOf(error)};
@@ -61,8 +65,10 @@ async function follow(search: Search, signal: AbortSignal, show: (followed: Foll
 }
 
 export function Tail({search, onFilter}: {search: Search; onFilter: OnFilter}) {
-  const [{events, count, missed, warnings, status, error}, setFollowed] = useState(nothingYet);
+  const [{events, count, missed, warnings, status, asOf, error}, setFollowed] = useState(nothingYet);
   const [restarts, setRestarts] = useState(0);
+  const isLate = useHasPassed(asOf + lateAfterMs) && status !== 'paused';
+  const state = isLate ? `not current: as of ${formatRecent(asOf, now())} UTC` : status;
   const {dataset, words, where, filters, unknown_fields} = search;
   const derived = useLoad([dataset, search.columns], () => loadDerived(dataset, search.columns)).value ?? [];
   useEffect(() => {
@@ -88,10 +94,10 @@ export function Tail({search, onFilter}: {search: Search; onFilter: OnFilter}) {
       )}
       {derived.length > 0 && <p class="notice">A tail has no derived fields, so only Events shows {derived.join(', ')}.</p>}
       {warnings.map((warning) => (
-        <p class="notice">{clip(warning, 500)}</p>
+        <p class="notice warn">{clip(warning, 500)}</p>
       ))}
       <p class="row footnote" role="status">
-        {!error && <span class={status === 'following' ? 'dot good' : 'dot warn'}>{status}</span>}
+        {!error && <span class={state === 'following' ? 'dot good' : 'dot warn'}>{state}</span>}
         {several(count, 'event')} saved since this list began, newest first
         {count > events.length && `. These are the last ${figure(events.length)}`}
         <button class="quiet" onClick={() => setRestarts(restarts + 1)}>

@@ -15,7 +15,7 @@ import {
 } from '../dashboard';
 import {useLoad} from '../hooks';
 import {go, rangeChanges, rangeOf, searchOf, type Link} from '../link';
-import {noRevision, unlessMissing} from '../saved';
+import {changedByOthers, noRevision, unlessMissing} from '../saved';
 import type {Search} from '../search';
 import {choiceChanges, follows} from '../variables';
 
@@ -26,14 +26,28 @@ function contentsOf(source: Search | string): Content[] {
   return kinds.map((kind) => ({kind, search: shownBy(kind, source)}));
 }
 
+/** An Opened is the panel that the user came from. Its mark changes whenever someone changes the panel. */
+interface Opened {
+  mark: string | null;
+  title: string | null;
+}
+
 /** placeFor finds the panel that the user agrees to replace: the one that was opened, or else the one of that title. Otherwise it gives -1. */
-function placeFor(panels: Panel[], title: string, openedMark: string | null): number {
+function placeFor(panels: Panel[], title: string, opened?: Opened): number {
+  const unchanged = panels.findIndex((panel) => markOf(panel) === opened?.mark);
+  const titled = (title: string | null) => panels.flatMap((panel, i) => (panel.title === title ? [i] : []));
+  if (opened && unchanged < 0) {
+    const [theirs, ...others] = titled(opened.title);
+    const isFound = theirs !== undefined && others.length === 0;
+    const question = isFound ? `Replace their version of the panel “${opened.title}”?` : 'Add this panel beside theirs?';
+    if (!confirm(`${changedByOthers('dashboard')} ${question}`)) throw new Error('Not saved: the dashboard has changed.');
+    return isFound ? theirs : -1;
+  }
   const agrees = (place: number) => confirm(`Replace the panel “${panels[place].title}”?`);
-  const opened = panels.findIndex((panel) => markOf(panel) === openedMark);
-  if (opened >= 0 && agrees(opened)) return opened;
-  const namesakes = panels.flatMap((panel, i) => (panel.title === title ? [i] : []));
+  if (unchanged >= 0 && agrees(unchanged)) return unchanged;
+  const namesakes = titled(title);
   if (namesakes.length === 0) return -1;
-  if (namesakes.length === 1 && namesakes[0] !== opened && agrees(namesakes[0])) return namesakes[0];
+  if (namesakes.length === 1 && namesakes[0] !== unchanged && agrees(namesakes[0])) return namesakes[0];
   throw new Error('Choose another title.');
 }
 
@@ -49,14 +63,24 @@ export function AddToDashboard({link, source, onClose}: {link: Link; source: Sea
   const title = ownTitle ?? madeUp;
 
   const save = async () => {
+    const opened =
+      link.has('mark') && name === link.get('dashboard') ? {mark: link.get('mark'), title: link.get('panel')} : undefined;
     const found = await loadDashboard(name).catch(unlessMissing);
+    if (
+      opened &&
+      !found &&
+      !confirm('Someone has deleted this dashboard since you opened it. Create it again, with only this panel?')
+    ) {
+      throw new Error('Not saved: the dashboard has been deleted.');
+    }
     const {content: dashboard, revision} = found ?? {content: emptyDashboard, revision: noRevision};
-    const same = placeFor(dashboard.panels, title, ownTitle === null || title === link.get('panel') ? link.get('mark') : null);
-    const panel: Panel = {title, width: dashboard.panels[same]?.width ?? 6, raw: dashboard.panels[same]?.raw, ...content};
+    // Under a new title of the user's own it is a new panel, unless they take the title of another.
+    const isRenamed = ownTitle !== null && title !== opened?.title;
+    const same = placeFor(dashboard.panels, title, found && !isRenamed ? opened : undefined);
+    const panel: Panel = {title, width: dashboard.panels[same]?.width ?? 6, ...content};
     // A choice goes back to its variable. On a dashboard without that variable it stays a filter, or the figures would change.
     if ('search' in panel) {
-      const filters = panel.search.filters.filter((filter) => !follows(filter, dashboard.variables));
-      panel.search = {...panel.search, filters: filters.map((filter) => ({...filter, variableOf: undefined}))};
+      panel.search = {...panel.search, filters: panel.search.filters.filter((filter) => !follows(filter, dashboard.variables))};
     }
     const panels = same < 0 ? [...dashboard.panels, panel] : dashboard.panels.with(same, panel);
     await saveDashboard(name, {content: {...dashboard, panels}, revision});

@@ -12,8 +12,9 @@ import {go, href, rangeChanges, searchChanges, type Link} from '../link';
 import {Backtest} from '../panels/Backtest';
 import {Chart} from '../panels/Chart';
 import {isSilenced, loadSilences, NewSilence, Silences, type Silence} from '../panels/Silences';
+import {useMayEdit} from '../rights';
 import {saveRule, type Labels, type Rule, type RuleChange, type RuleStatus} from '../rules';
-import {loadRevised, type Revised} from '../saved';
+import {deleteSeen, loadRevised, storedRule, type Revised} from '../saved';
 import {describeEvents, describeMeasure, type Search} from '../search';
 import {formatSecond, formatStamp, minute, parseTime} from '../time';
 import {clip, several, toJSON} from '../values';
@@ -40,44 +41,55 @@ export function Alerts({link}: {link: Link}) {
 }
 
 function RuleList() {
-  const tick = useTick(refreshMs);
-  const loaded = useLoad([], (signal) => call<{rules: RuleStatus[]}>('alerts', {signal}), tick);
-  const silences = useLoad([], loadSilences, tick);
+  // A rule's state depends on the silences, so neither is shown without the other.
+  const load = (signal: AbortSignal) => Promise.all([call<{rules: RuleStatus[]}>('alerts', {signal}), loadSilences(signal)]);
+  const loaded = useLoad([], load, useTick(refreshMs));
   return (
     <main class="stack narrow">
       <h1>Alerts</h1>
-      <section class="card" id="rules">
+      <div id="rules">
         <Await loaded={loaded}>
-          {({rules}) =>
-            rules.length === 0 ? (
-              <p class="empty">There are no rules yet. Make a chart in Explore, and choose “Create alert”.</p>
-            ) : (
-              <Table heads={['State', 'Rule', 'Alerts', 'Last whole answer (UTC)']}>
-                {rules
-                  .toSorted((a, b) => urgency.indexOf(a.state) - urgency.indexOf(b.state))
-                  .map((rule) => (
-                    <tr key={rule.name}>
-                      <td>
-                        <RuleState rule={rule} silences={silences.value ?? []} />
-                      </td>
-                      <td>
-                        <a href={href({view: 'alerts', rule: rule.name})}>{rule.name}</a>{' '}
-                        {rule.undelivered?.some((target) => target.error) && <span class="badge warn">a target is behind</span>}
-                      </td>
-                      <td>
-                        {rule.error ? clip(rule.error, 100) : <Pairs pairs={rule.alerts[0]?.labels} />}
-                        {rule.alerts.length > 1 && ` (${several(rule.alerts.length, 'alert')})`}
-                        {!!rule.alerts_omitted && ` (${several(rule.alerts_omitted, 'alert')}: open the rule to see them)`}
-                      </td>
-                      <td class="muted">{rule.evaluated_at ? formatStamp(rule.evaluated_at) : 'none known'}</td>
-                    </tr>
-                  ))}
-              </Table>
-            )
-          }
+          {([{rules}, silences]) => (
+            <div class="stack">
+              <section class="card">
+                {rules.length === 0 ? (
+                  <p class="empty">There are no rules yet. Make a chart in Explore, and choose “Create alert”.</p>
+                ) : (
+                  <Table heads={['State', 'Rule', 'Alerts', 'Last whole answer (UTC)']}>
+                    {rules
+                      .toSorted((a, b) => urgency.indexOf(a.state) - urgency.indexOf(b.state))
+                      .map((rule) => (
+                        <tr key={rule.name}>
+                          <td>
+                            <RuleState rule={rule} silences={silences} />
+                          </td>
+                          <td>
+                            <a href={href({view: 'alerts', rule: rule.name})}>{rule.name}</a>{' '}
+                            {rule.undelivered?.some((target) => target.error) && (
+                              <span class="badge warn">a target is behind</span>
+                            )}{' '}
+                            {!!rule.warnings?.length && (
+                              <span class="badge warn" title={rule.warnings.join('\n')}>
+                                {several(rule.warnings.length, 'warning')}
+                              </span>
+                            )}
+                          </td>
+                          <td>
+                            {rule.error ? clip(rule.error, 100) : <Pairs pairs={rule.alerts[0]?.labels} />}
+                            {rule.alerts.length > 1 && ` (${several(rule.alerts.length, 'alert')})`}
+                            {!!rule.alerts_omitted && ` (${several(rule.alerts_omitted, 'alert')}: open the rule to see them)`}
+                          </td>
+                          <td class="muted">{rule.evaluated_at ? formatStamp(rule.evaluated_at) : 'none known'}</td>
+                        </tr>
+                      ))}
+                  </Table>
+                )}
+              </section>
+              <Silences silences={silences} onChange={loaded.reload} />
+            </div>
+          )}
         </Await>
-      </section>
-      <Silences silences={silences.value ?? []} onChange={silences.reload} />
+      </div>
     </main>
   );
 }
@@ -86,7 +98,7 @@ function OneRule({name, link}: {name: string; link: Link}) {
   const load = async (signal: AbortSignal) => {
     const path = pathOf('alerts', name);
     const [saved, {changes}, silences] = await Promise.all([
-      loadRevised<RuleStatus>('rule', name, signal),
+      loadRevised<RuleStatus>(storedRule(name), signal),
       call<{changes: RuleChange[]}>(`${path}/history`, {signal}),
       loadSilences(signal),
     ]);
@@ -102,6 +114,7 @@ function OneRule({name, link}: {name: string; link: Link}) {
         {({saved, changes, silences}) => (
           <RuleDetail
             rule={saved.content}
+            revision={saved.revision}
             changes={changes}
             silences={silences}
             link={link}
@@ -126,6 +139,7 @@ async function loadOrigin(rule: Rule, signal: AbortSignal) {
 
 interface DetailProps {
   rule: RuleStatus;
+  revision: string;
   changes: RuleChange[];
   silences: Silence[];
   link: Link;
@@ -135,17 +149,18 @@ interface DetailProps {
   children: ComponentChildren;
 }
 
-function RuleDetail({rule, changes, silences, link, onEdit, onSilence, onPause, children}: DetailProps) {
+function RuleDetail({rule, revision, changes, silences, link, onEdit, onSilence, onPause, children}: DetailProps) {
   // The annotation may be older than the statement, so it only ever adds a link.
   const {explore, ...annotations} = rule.annotations;
   const tick = useTick(30_000);
   const source = useLoad([rule.sql, rule.unknown_fields], (signal) => loadOrigin({...rule, annotations}, signal), tick);
   const annotated = useLoad([rule.sql, explore], async (signal) => (explore ? loadOrigin(rule, signal) : undefined), tick);
-  const origin = source.outdated ? undefined : source.value;
+  const origin = source.value;
+  const mayEdit = useMayEdit();
   const {error, run} = useAction();
   const remove = async () => {
     if (!confirm(`Delete the rule “${rule.name}”? Its alerts will resolve.`)) return;
-    await call(pathOf('alerts', rule.name), {method: 'DELETE'});
+    await deleteSeen(storedRule(rule.name), revision);
     go({view: 'alerts'});
   };
   const investigate = (labels: Labels, time: number) => (
@@ -155,7 +170,7 @@ function RuleDetail({rule, changes, silences, link, onEdit, onSilence, onPause, 
           Investigate
         </a>
       )}
-      {annotated.value && !annotated.outdated && (
+      {annotated.value && (
         <>
           {' '}
           <a class="muted" href={href(investigation(rule, annotated.value, labels, time))}>
@@ -171,11 +186,12 @@ function RuleDetail({rule, changes, silences, link, onEdit, onSilence, onPause, 
   const lacking = Object.fromEntries(
     [...keys, ...seen].filter((label) => !Object.hasOwn(rule.labels, label)).map((label) => [label, '']),
   );
-  const silence = (labels?: Labels) => (
-    <button class="silence" onClick={() => onSilence(labels ? {...lacking, ...labels} : {})}>
-      Silence
-    </button>
-  );
+  const silence = (labels?: Labels) =>
+    mayEdit && (
+      <button class="silence" onClick={() => onSilence(labels ? {...lacking, ...labels} : {})}>
+        Silence
+      </button>
+    );
   // A notification's link has its change's number and time. Numbers are used again after a restore.
   const at = parseTime(link.get('at') ?? '');
   const linked = changes.find(({seq, now}) => String(seq) === link.get('seq') && Math.abs(Date.parse(now) - at) < 1000);
@@ -189,11 +205,15 @@ function RuleDetail({rule, changes, silences, link, onEdit, onSilence, onPause, 
           {rule.evaluated_at && ` · last whole answer at ${formatStamp(rule.evaluated_at)} UTC`}
         </span>
         {silence()}
-        <button onClick={() => run(() => onPause(!rule.paused))}>{rule.paused ? 'Resume' : 'Pause'}</button>
-        <button onClick={onEdit}>Edit</button>
-        <button class="danger" onClick={() => run(remove)}>
-          Delete
-        </button>
+        {mayEdit && (
+          <>
+            <button onClick={() => run(() => onPause(!rule.paused))}>{rule.paused ? 'Resume' : 'Pause'}</button>
+            <button onClick={onEdit}>Edit</button>
+            <button class="danger" onClick={() => run(remove)}>
+              Delete
+            </button>
+          </>
+        )}
       </div>
       <Failure error={error || source.error || annotated.error} />
       {linked && (
@@ -212,7 +232,7 @@ function RuleDetail({rule, changes, silences, link, onEdit, onSilence, onPause, 
         <p class="notice warn">There is no whole answer, so its alerts are as they last were: {rule.error}</p>
       )}
       {rule.warnings?.map((warning) => (
-        <p class="notice">{warning}</p>
+        <p class="notice warn">{warning}</p>
       ))}
       {rule.undelivered
         ?.filter((target) => target.error)

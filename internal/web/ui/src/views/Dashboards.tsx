@@ -1,13 +1,23 @@
 import {useRef, useState} from 'preact/hooks';
-import {APIError, call, pathOf} from '../api';
+import {APIError} from '../api';
 import {Await, Failure} from '../components/Answered';
 import {Dialog, Input, Labelled, Select, Table} from '../components/controls';
 import {isLive, RangePicker} from '../components/RangePicker';
-import {documentOf, listDashboards, loadDashboard, readDashboard, saveDashboard, type Dashboard, type Panel} from '../dashboard';
+import {
+  documentOf,
+  listDashboards,
+  readDashboard,
+  saveDashboard,
+  unknownKeysOfVariable,
+  withoutUnknownKeys,
+  type Dashboard,
+  type Panel,
+} from '../dashboard';
 import {checkNames} from '../fields';
-import {useAction, useAnswers, useClock, useLoad, type Clock} from '../hooks';
+import {useAction, useAnswers, useClock, useHasPassed, useLoad, useTick, type Clock} from '../hooks';
 import {change, go, href, rangeOf, type Link} from '../link';
-import {loadRevised, noRevision, type Revised} from '../saved';
+import {useMayEdit} from '../rights';
+import {deleteSeen, loadRevised, noRevision, storedDashboard, type Revised} from '../saved';
 import {readSearch} from '../search';
 import {topSQL} from '../sql';
 import {formatStamp} from '../time';
@@ -21,14 +31,17 @@ export function Dashboards({link}: {link: Link}) {
   return name ? <OneDashboard key={name} name={name} link={link} /> : <DashboardList />;
 }
 
+const refreshMs = 5000;
+
 function DashboardList() {
-  const loaded = useLoad([], listDashboards);
+  const loaded = useLoad([], listDashboards, useTick(refreshMs));
+  const mayEdit = useMayEdit();
   const [importing, setImporting] = useState(false);
   return (
     <main class="stack narrow">
       <div class="row spread">
         <h1>Dashboards</h1>
-        <button onClick={() => setImporting(true)}>Import</button>
+        {mayEdit && <button onClick={() => setImporting(true)}>Import</button>}
       </div>
       <section class="card">
         <Await loaded={loaded}>
@@ -55,6 +68,17 @@ function DashboardList() {
   );
 }
 
+function parseImport(text: string): unknown {
+  try {
+    return parseJSON(text);
+  } catch (error) {
+    if (!(error instanceof SyntaxError)) throw error;
+    const [, line, column] = /line (\d+) column (\d+)/.exec(error.message) ?? [];
+    const place = line ? ` at line ${line}, column ${column}` : '';
+    throw new Error(`This is not valid JSON${place}. Choose or paste the whole of a file that Export has saved.`);
+  }
+}
+
 function ImportDialog({onClose}: {onClose(): void}) {
   const [name, setName] = useState('');
   const [text, setText] = useState('');
@@ -64,14 +88,14 @@ function ImportDialog({onClose}: {onClose(): void}) {
     setText(await file.text());
   };
   const save = async () => {
-    const dashboard = readDashboard(parseJSON(text));
+    const dashboard = readDashboard(parseImport(text));
     const unreadable = dashboard.panels.find((panel) => panel.kind === 'unreadable');
     if (unreadable) throw new Error(unreadable.error);
     await saveDashboard(name, {content: dashboard, revision: noRevision});
     go({view: 'dashboards', dashboard: name});
   };
   return (
-    <Dialog title="Import a dashboard" action="Save" onSubmit={save} onClose={onClose}>
+    <Dialog title="Import a dashboard" action="Save" isChanged={!!text} onSubmit={save} onClose={onClose}>
       <input type="file" accept=".json" aria-label="file" onChange={(e) => read(e.currentTarget.files?.[0])} />
       <textarea
         name="json"
@@ -96,24 +120,45 @@ function download(name: string, dashboard: Dashboard) {
   URL.revokeObjectURL(anchor.href);
 }
 
+/** Read is a dashboard as it was last read. Any JSON object may be stored as one, so it may have only its text. */
+interface Read {
+  content?: Dashboard;
+  text?: string;
+  revision: string;
+  problem?: string;
+}
+
+async function readStored(name: string, signal: AbortSignal): Promise<Read> {
+  const {content, revision} = await loadRevised(storedDashboard(name), signal);
+  try {
+    return {content: readDashboard(content), revision};
+  } catch (error) {
+    return {text: toJSON(content, 2), revision, problem: messageOf(error)};
+  }
+}
+
 function OneDashboard({name, link}: {name: string; link: Link}) {
   const clock = useClock(rangeOf(link), isLive(link), String(link));
   // In an outage the panels may still have answers, so they stay if only their layout can't be read again.
-  const lastRead = useRef<Revised<Dashboard>>(undefined);
-  const load = async (signal: AbortSignal): Promise<Revised<Dashboard> & {problem?: string}> => {
+  const lastRead = useRef<Read>(undefined);
+  const load = async (signal: AbortSignal): Promise<Read> => {
     try {
-      return (lastRead.current = await loadDashboard(name, signal));
+      return (lastRead.current = await readStored(name, signal));
     } catch (error) {
-      if (!lastRead.current || (error instanceof APIError && error.status === 404)) throw error;
+      if (error instanceof APIError && error.status === 404) lastRead.current = undefined;
+      if (!lastRead.current?.content) throw error;
       return {...lastRead.current, problem: `This dashboard may have changed, and can’t be read again: ${messageOf(error)}`};
     }
   };
-  const loaded = useLoad(name, load, {count: clock.refreshes});
-  const [draft, setDraft] = useState<Revised<Dashboard>>();
+  const tick = useTick(refreshMs);
+  const loaded = useLoad(name, load, {...tick, count: tick.count + clock.refreshes});
+  const {content, text, revision = noRevision, problem} = loaded.value ?? {};
+  const [draft, setDraft] = useState<Revised<Dashboard> & {original: Dashboard}>();
   const {error, busy, run} = useAction();
+  const mayEdit = useMayEdit();
   useUnsaved((next) => {
     const stays = next.get('view') === 'dashboards' && next.get('dashboard') === name;
-    return !stays && !!draft && toJSON(draft.content) !== toJSON(loaded.value?.content);
+    return !stays && !!draft && draft.content !== draft.original;
   });
   const save = async () => {
     await saveDashboard(name, draft!);
@@ -122,12 +167,12 @@ function OneDashboard({name, link}: {name: string; link: Link}) {
   };
   const remove = async () => {
     if (!confirm(`Delete the dashboard “${name}”?`)) return;
-    const isChanged = draft && (await loadRevised('dashboard', name)).revision !== draft.revision;
-    if (isChanged && !confirm('Someone has changed this dashboard since you opened it. Delete their version too?')) return;
-    await call(pathOf('dashboards', name), {method: 'DELETE'});
+    await deleteSeen(storedDashboard(name), draft?.revision ?? revision);
     setDraft(undefined);
     go({view: 'dashboards'});
   };
+  // A draft stays on the screen whatever becomes of the stored dashboard.
+  const shown = draft ? {...loaded, value: draft, error: undefined} : loaded;
   return (
     <main class="stack">
       <div class="row spread">
@@ -141,19 +186,21 @@ function OneDashboard({name, link}: {name: string; link: Link}) {
               <button onClick={() => setDraft(undefined)}>Discard</button>
             </>
           ) : (
-            loaded.value &&
-            !loaded.outdated && (
+            content &&
+            !loaded.busy && (
               <>
-                <button class="quiet" onClick={() => setDraft(loaded.value)}>
-                  Edit
-                </button>
-                <button class="quiet" onClick={() => download(name, loaded.value!.content)}>
+                {mayEdit && (
+                  <button class="quiet" onClick={() => setDraft({content, revision, original: content})}>
+                    Edit
+                  </button>
+                )}
+                <button class="quiet" onClick={() => download(name, content)}>
                   Export
                 </button>
               </>
             )
           )}
-          {(draft || loaded.error) && (
+          {mayEdit && (draft || text) && (
             <button class="danger" onClick={() => run(remove)}>
               Delete
             </button>
@@ -161,15 +208,16 @@ function OneDashboard({name, link}: {name: string; link: Link}) {
         </div>
         <RangePicker link={link} clock={clock} />
       </div>
-      <Failure error={error || loaded.value?.problem} />
-      <Await loaded={loaded}>
-        {(saved) => (
-          <Board
-            dashboard={(draft ?? saved).content}
-            onEdit={draft && ((content) => setDraft({...draft, content}))}
-            {...{link, clock}}
-          />
-        )}
+      <Failure error={error} />
+      <Failure error={problem} />
+      <Await<Read> loaded={shown}>
+        {({content, text = ''}) =>
+          content ? (
+            <Board dashboard={content} onEdit={draft && ((content) => setDraft({...draft, content}))} {...{link, clock}} />
+          ) : (
+            <pre class="card">{clip(text, 20_000)}</pre>
+          )
+        }
       </Await>
     </main>
   );
@@ -203,6 +251,13 @@ function Board({dashboard, link, clock, onEdit}: BoardProps) {
         ))}
         {onEdit && <button onClick={() => setAddingVariable(true)}>Add a variable</button>}
       </div>
+      {variables
+        .flatMap((variable) => unknownKeysOfVariable(variable) ?? [])
+        .map((problem) => (
+          <p class="notice warn unknown-keys" role="alert">
+            {problem} The page ignores that.
+          </p>
+        ))}
       <div class="panels">
         {panels.map((panel, i) => (
           <section key={`${i} ${panel.title}`} class={`card panel width-${panel.width}`}>
@@ -241,9 +296,15 @@ const maxChoices = 200;
 
 function VariablePicker({field, datasets, link, clock}: {field: string; datasets: string[]; link: Link; clock: Clock}) {
   const searches = datasets.map((dataset) => readSearch({dataset, by: field}));
-  const {value: found, error} = useAnswers(searches, clock, (ask, period) =>
+  const {
+    value: found,
+    error,
+    dueAt,
+    paused,
+  } = useAnswers(searches, clock, (ask, period) =>
     Promise.all(searches.map((search) => ask(topSQL(search, period, maxChoices)))),
   );
+  const isLate = useHasPassed(dueAt) && !paused;
   const values = found?.data.flatMap(({rows}) => rows.map(([value]) => value)) ?? [];
   const options = [...new Map(values.map((value) => [toJSON(value), label(value)]))].sort(([, a], [, b]) => a.localeCompare(b));
   const parameter = parameterOf(field);
@@ -257,6 +318,7 @@ function VariablePicker({field, datasets, link, clock}: {field: string; datasets
         onChange={(v) => change({[parameter]: v})}
       />
       {found?.data.some(({rows}) => rows.length === maxChoices) && <span>top {maxChoices}</span>}
+      {isLate && !error && <span class="badge warn">{found ? 'choices are not current' : 'loading choices'}</span>}
       {(error || found?.coverage.partial) && (
         <span class="badge warn" title={error}>
           choices are missing{error && `: ${clip(error, 120)}`}
@@ -292,6 +354,9 @@ function PanelEditor({panels, index, onChange}: {panels: Panel[]; index: number;
         →
       </button>
       <button onClick={rename}>Rename</button>
+      {panel.unknownKeys && (
+        <button onClick={() => onChange(panels.with(index, withoutUnknownKeys(panel)))}>Remove unknown keys</button>
+      )}
       <button title="Remove" onClick={() => onChange(panels.toSpliced(index, 1))}>
         ×
       </button>

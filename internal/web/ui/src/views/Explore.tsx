@@ -15,6 +15,7 @@ import {Events} from '../panels/Events';
 import {TopValues} from '../panels/figures';
 import {boundOf, HeatMap} from '../panels/HeatMap';
 import {Tail} from '../panels/Tail';
+import {useMayEdit} from '../rights';
 import {describeFilter, withFilters, withParts, withTyped, type Search} from '../search';
 import {editableSQL, isNameable, rangeSQL, rowSQL} from '../sql';
 import {formatInterval} from '../time';
@@ -64,10 +65,11 @@ function Dataset({link}: {link: Link}) {
   const clock = useClock(rangeOf(link), isLive(link), searchOf(link));
   const checked = useChecked(searchOf(link), clock.refreshes);
   const search = checked.search ?? searchOf(link);
-  const datasets = useLoad(clock.refreshes, listDatasets).value ?? [];
+  const namesTick = {...useTick(30_000), refreshes: clock.refreshes};
+  const datasets = useLoad([], listDatasets, namesTick).value ?? [];
   const applyTyped = useRef(() => {});
   const leftOut = link.getAll('without');
-  const described = useLoad([search.dataset, clock.refreshes], (signal) => loadFields(search.dataset, signal), useTick(30_000));
+  const described = useLoad(search.dataset, (signal) => loadFields(search.dataset, signal), namesTick);
   const fields = (described.value?.fields ?? []).filter((field) => field.name !== 'time' && isNameable(field.name));
   const [fieldText, setFieldText] = useState('');
   const listed = fields.filter((field) => field.name.toLowerCase().includes(fieldText.toLowerCase()));
@@ -109,14 +111,19 @@ function Dataset({link}: {link: Link}) {
       )}
       <aside class="card" id="fields">
         <Input name="field" placeholder="Find a field" value={fieldText} onInput={setFieldText} />
-        <Failure error={described.error} />
-        {described.value?.isSample && (
-          <p class="notice warn">Some shards can’t be read, so these are only the fields of the latest events.</p>
-        )}
-        {listed.slice(0, maxFieldsListed).map((field) => (
-          <FieldEntry key={field.name} {...{field, search, clock, onFilter}} />
-        ))}
-        {listed.length > maxFieldsListed && <p class="muted">and {listed.length - maxFieldsListed} more</p>}
+        <Await loaded={described}>
+          {({isSample}) => (
+            <>
+              {isSample && (
+                <p class="notice warn">Some shards can’t be read, so these are only the fields of the latest events.</p>
+              )}
+              {listed.slice(0, maxFieldsListed).map((field) => (
+                <FieldEntry key={field.name} {...{field, search, clock, onFilter}} />
+              ))}
+              {listed.length > maxFieldsListed && <p class="muted">and {listed.length - maxFieldsListed} more</p>}
+            </>
+          )}
+        </Await>
       </aside>
       <div class="stack">
         <section class="card" id="chart">
@@ -194,7 +201,7 @@ function SearchBar({search, checked, fields = [], applyTyped, onUnchanged}: Sear
       <Input name="where" placeholder="and a condition in SQL" value={where} onInput={setWhere} />
       <button class="primary">Search</button>
       <Remarks checked={checked} />
-      {!condition.outdated && <Failure error={condition.error} />}
+      <Failure error={condition.error} />
     </form>
   );
 }
@@ -244,6 +251,7 @@ type Destination = 'sql' | 'dashboard' | 'alert';
 function ChartControls({link, search, checked, fields, clock, applyTyped}: ChartControlsProps) {
   // What is taken elsewhere is what the boxes hold, so that is first run and checked.
   const [wanted, setWanted] = useState<Destination>();
+  const mayEdit = useMayEdit();
   const takeTo = (destination: Destination) => (event: MouseEvent) => {
     if (event.ctrlKey || event.metaKey) return;
     event.preventDefault();
@@ -269,10 +277,12 @@ function ChartControls({link, search, checked, fields, clock, applyTyped}: Chart
         <button class="quiet" onClick={takeTo('sql')}>
           Open as SQL
         </button>
-        <button class="quiet" onClick={takeTo('dashboard')}>
-          Add to dashboard
-        </button>
-        {search.measure !== 'heatmap' && (
+        {mayEdit && (
+          <button class="quiet" onClick={takeTo('dashboard')}>
+            Add to dashboard
+          </button>
+        )}
+        {mayEdit && search.measure !== 'heatmap' && (
           <a class="button quiet" href={href(newAlert)} onClick={takeTo('alert')}>
             Create alert
           </a>

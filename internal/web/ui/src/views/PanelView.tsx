@@ -1,8 +1,9 @@
 // One panel of a dashboard.
+import {useState} from 'preact/hooks';
 import {Failure, Unfiltered} from '../components/Answered';
 import {WithChecked} from '../components/Checked';
 import type {OnFilter} from '../components/controls';
-import {markOf, titleOf, type Panel, type SearchKind} from '../dashboard';
+import {markOf, titleOf, unknownKeysOfPanel, type Panel, type SearchKind} from '../dashboard';
 import type {Clock} from '../hooks';
 import {go, href, rangeChanges, searchChanges, setRange, type Changes, type Link} from '../link';
 import {Chart} from '../panels/Chart';
@@ -14,7 +15,32 @@ import {describeEvents, withFilters, type Filter, type Search} from '../search';
 import {toJSON} from '../values';
 import {ignoredFields} from '../variables';
 
-export function PanelView({panel, chosen, link, clock}: {panel: Panel; chosen: Filter[]; link: Link; clock: Clock}) {
+interface Props {
+  panel: Panel;
+  chosen: Filter[];
+  link: Link;
+  clock: Clock;
+}
+
+export function PanelView(props: Props) {
+  const [shownAnyway, setShownAnyway] = useState(false);
+  const {panel} = props;
+  const problem = unknownKeysOfPanel(panel);
+  const isHeldBack = !!problem && !shownAnyway && panel.kind !== 'unreadable';
+  return (
+    <>
+      {isHeldBack ? <h2>{panel.title}</h2> : <PanelContent {...props} />}
+      {problem && (
+        <p class="notice warn unknown-keys" role="alert">
+          {problem} If that is a misspelling, the panel would show the wrong events.{' '}
+          {isHeldBack && <button onClick={() => setShownAnyway(true)}>Show it anyway</button>}
+        </p>
+      )}
+    </>
+  );
+}
+
+function PanelContent({panel, chosen, link, clock}: Props) {
   if (panel.kind === 'unreadable') {
     return (
       <>

@@ -1,5 +1,5 @@
 // Making a rule from a chart, and changing one.
-import {useState} from 'preact/hooks';
+import {useRef, useState} from 'preact/hooks';
 import {Failure} from '../components/Answered';
 import {NotRun, Remarks} from '../components/Checked';
 import {Dialog, Input, Labelled, Select, submitting} from '../components/controls';
@@ -72,10 +72,11 @@ export function EditRule({saved, onSaved, onClose}: {saved: Revised<Rule>; onSav
   const {explore, ...annotations} = draft.annotations;
   const questionOf = (rule: Rule) => toJSON(originOf({...rule, annotations}, [])?.search);
   const outgrowsLink = !!explore && questionOf(draft) !== questionOf(saved.content);
-  useUnsaved((next) => next.get('rule') !== draft.name && toJSON(draft) !== toJSON(saved.content));
+  const isChanged = toJSON(draft) !== toJSON(saved.content);
+  useUnsaved((next) => isChanged && next.get('rule') !== draft.name);
   const save = () => saveRule({...saved, content: outgrowsLink ? {...draft, annotations} : draft}).then(onSaved);
   return (
-    <Dialog title={`Edit ${draft.name}`} action="Save" onSubmit={save} onClose={onClose}>
+    <Dialog title={`Edit ${draft.name}`} action="Save" isChanged={isChanged} onSubmit={save} onClose={onClose}>
       <textarea
         name="sql"
         aria-label="SQL"
@@ -91,21 +92,20 @@ export function EditRule({saved, onSaved, onClose}: {saved: Revised<Rule>; onSav
   );
 }
 
+const blankRule: Rule = {name: '', sql: '', every: '1m', for: '0s', labels: {}, annotations: {}, notify: []};
+
 export function NewRule({link}: {link: Link}) {
   const search = {...searchOf(link), also: undefined};
   const checked = useChecked(search, 0);
   const [window, setWindow] = useState('5m');
   const [comparison, setComparison] = useState('>');
   const [thresholdText, setThresholdText] = useState('');
-  const [settings, setSettings] = useState<Rule>({
-    name: '',
-    sql: '',
-    every: '1m',
-    for: '0s',
-    labels: {},
-    annotations: {},
-    notify: [],
-  });
+  const [settings, setSettings] = useState(blankRule);
+  const isSaved = useRef(false);
+  useUnsaved(
+    (next) =>
+      !isSaved.current && next.get('view') !== 'new-alert' && (thresholdText !== '' || toJSON(settings) !== toJSON(blankRule)),
+  );
   const {busy, error, run} = useAction();
 
   const windowMs = parseDuration(window);
@@ -118,6 +118,7 @@ export function NewRule({link}: {link: Link}) {
   const save = async () => {
     if (!sql) throw new Error('The threshold must be a number.');
     await saveRule({content: rule, revision: noRevision});
+    isSaved.current = true;
     go({view: 'alerts', rule: rule.name});
   };
   return (

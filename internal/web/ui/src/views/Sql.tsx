@@ -8,6 +8,7 @@ import {useClock} from '../hooks';
 import {change, href, rangeOf, searchOf, type Link} from '../link';
 import {RunningQueries} from '../panels/RunningQueries';
 import {Statement} from '../panels/Statement';
+import {useMayEdit} from '../rights';
 import {describeFilter, listOf, textOf} from '../search';
 import {isNameable, name} from '../sql';
 import {useUnsaved} from '../unsaved';
@@ -57,6 +58,7 @@ export function Sql({link}: {link: Link}) {
   const variables = searchOf(link).filters;
   const tab = link.get('tab') ?? 'answer';
   const clock = useClock(rangeOf(link), false, [sql, variables]);
+  const mayEdit = useMayEdit();
   const [adding, setAdding] = useState('');
   const [editorError, setEditorError] = useState('');
   const host = useRef<HTMLDivElement>(null);
@@ -121,9 +123,11 @@ export function Sql({link}: {link: Link}) {
           <span class="muted grow">
             Ctrl+Enter runs it. Write <code>WHERE $range</code> to follow the range, and <code>$step</code> for a bucket’s width.
           </span>
-          <button class="quiet" onClick={add}>
-            Add to dashboard
-          </button>
+          {mayEdit && (
+            <button class="quiet" onClick={add}>
+              Add to dashboard
+            </button>
+          )}
         </div>
       </section>
       <section class="card" id="below">

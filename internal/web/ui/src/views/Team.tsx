@@ -4,8 +4,9 @@ import {useState} from 'preact/hooks';
 import {call} from '../api';
 import {Await, Failure} from '../components/Answered';
 import {Dialog, Input, Labelled, Table} from '../components/controls';
-import {useAction, useLoad} from '../hooks';
+import {useAction, useLoad, useTick} from '../hooks';
 import {Audit} from '../panels/Audit';
+import {deleteSeen, noRevision, revisionOfContent, saveOver, type Stored} from '../saved';
 import {describeRights, type Me, type Rights} from '../signin';
 import {formatStamp} from '../time';
 
@@ -24,38 +25,47 @@ export function Team() {
   const me = useLoad([], (signal) => call<Me>('me', {signal}));
   return (
     <main class="stack narrow">
-      <Await loaded={me}>{(me) => <Lists me={me} />}</Await>
+      <Await loaded={me} selfDated>
+        {(me) => <Lists me={me} />}
+      </Await>
     </main>
   );
 }
 
-/** change makes a call that may end tokens. */
-async function change(path: string, method: string, body?: Rights) {
-  const {unconfirmed} = await call<{unconfirmed?: string[]}>(path, {method, body});
+/** Confirmation is the reply to a call that may end tokens. */
+interface Confirmation {
+  unconfirmed?: string[];
+}
+
+function checkConfirmed({unconfirmed}: Confirmation = {}) {
   if (unconfirmed) throw new Error(`It is recorded, but these nodes may not have heard of it yet: ${unconfirmed.join(', ')}.`);
 }
 
 function Lists({me}: {me: Me}) {
   const path = `tenants/${me.tenant}`;
-  const loaded = useLoad(path, async (signal) => ({
+  const loadGroups = async (signal?: AbortSignal) => (await call<{groups: Group[]}>(`${path}/groups`, {signal})).groups;
+  const load = async (signal: AbortSignal) => ({
     ...(await call<{tokens: Token[]}>(`${path}/tokens`, {signal})),
-    ...(await call<{groups: Group[]}>(`${path}/groups`, {signal})),
-  }));
+    groups: await loadGroups(signal),
+  });
+  const loaded = useLoad(path, load, useTick(5000));
   const [adding, setAdding] = useState<'token' | 'group'>();
   const [secret, setSecret] = useState('');
   const {error, run} = useAction();
-  const groupPath = (name: string) => {
+  const storedGroup = (typed: string): Stored => {
+    const name = typed.replace(/^\//, '');
     // A browser would take these for steps in the path, and so make another call.
-    if (/^\/?\.{0,2}$/.test(name)) throw new Error(`“${name}” is not a group’s name.`);
-    return `${path}/groups/${encodeURIComponent(name.replace(/^\//, ''))}`;
+    if (/^\.{0,2}$/.test(name)) throw new Error(`“${typed}” is not a group’s name.`);
+    const read = async () => (await loadGroups()).find((group) => group.name === name);
+    return {noun: 'group', name, path: `${path}/groups/${encodeURIComponent(name)}`, read};
   };
-  const remove = (text: string, question: string, of: () => string) => (
-    <button class="danger" onClick={() => confirm(question) && run(() => change(of(), 'DELETE').finally(loaded.reload))}>
+  const remove = (text: string, question: string, action: () => Promise<Confirmation | undefined>) => (
+    <button class="danger" onClick={() => confirm(question) && run(() => action().then(checkConfirmed).finally(loaded.reload))}>
       {text}
     </button>
   );
   const add = async (name: string, rights: Rights) => {
-    if (adding === 'group') await change(groupPath(name), 'PUT', rights);
+    if (adding === 'group') checkConfirmed(await saveOver(storedGroup(name), {content: rights, revision: noRevision}));
     else setSecret((await call<{token: string}>(`${path}/tokens`, {method: 'POST', body: {name, ...rights}})).token);
     loaded.reload();
   };
@@ -88,7 +98,11 @@ function Lists({me}: {me: Me}) {
                 <tr key={group.name}>
                   <td>{group.name}</td>
                   <td>{describeRights(group)}</td>
-                  <td>{remove('Remove', `Remove “${group.name}”, and sign its members out?`, () => groupPath(group.name))}</td>
+                  <td>
+                    {remove('Remove', `Remove “${group.name}”, and sign its members out?`, () =>
+                      deleteSeen(storedGroup(group.name), revisionOfContent(group)),
+                    )}
+                  </td>
                 </tr>
               )),
             )}
@@ -103,7 +117,9 @@ function Lists({me}: {me: Me}) {
                   <td>{describeRights(token)}</td>
                   <td class="muted">{token.expires && formatStamp(token.expires)}</td>
                   <td>
-                    {remove('Revoke', `Revoke “${token.person ?? token.name ?? token.id}”?`, () => `${path}/tokens/${token.id}`)}
+                    {remove('Revoke', `Revoke “${token.person ?? token.name ?? token.id}”?`, () =>
+                      call(`${path}/tokens/${token.id}`, {method: 'DELETE'}),
+                    )}
                   </td>
                 </tr>
               )),

@@ -1,7 +1,7 @@
 // A trace as a waterfall, with its logs. Spans have the fields that docs/otlp.md lists.
 import {useState} from 'preact/hooks';
 import {listDatasets} from '../api';
-import {Answered, Nothing} from '../components/Answered';
+import {Answered, Failure, Nothing} from '../components/Answered';
 import {Select} from '../components/controls';
 import {palette} from '../components/TimeChart';
 import {loadFieldNames} from '../fields';
@@ -105,6 +105,7 @@ export function Trace({link}: {link: Link}) {
         <span class="muted grow">events from {formatInterval(clock.period)} UTC</span>
         <button onClick={clock.refresh}>Refresh</button>
       </div>
+      <Failure error={found.error && `The dataset with its logs could not be found, so choose it above. ${found.error}`} />
       <section class="card" id="trace">
         <Answered loaded={loaded}>
           {({spans, hasMore}, coverage) => (
