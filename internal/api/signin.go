@@ -60,11 +60,18 @@ func (s *server) signIn(r *http.Request) (any, error) {
 		return body.Tenant != "" && body.Tenant != role.Tenant || body.Group != "" && !slices.Contains(role.Groups, strings.TrimPrefix(body.Group, "/"))
 	})
 	switch {
+	case len(who.Groups) == 0:
+		return nil, apierr.New(apierr.Forbidden, "%s has no role, because %s", who.Person, who.WhyNoGroups)
 	case len(roles) == 0:
 		return nil, apierr.New(apierr.Forbidden, "%s has no such role: a tenant's admin gives one with 'shardlog group set', to one of the groups %.200q",
 			who.Person, who.Groups[:min(len(who.Groups), 20)])
 	case len(roles) > 1:
-		return map[string]any{"roles": roles, "id_token": who.IDToken}, nil
+		var groups []string
+		for _, role := range s.View.Roles(who.Groups, now) {
+			groups = append(groups, role.Groups...)
+		}
+		proof, err := s.SignIn.ProofForChoice(who, groups)
+		return map[string]any{"roles": roles, "id_token": proof}, err
 	}
 	tenant, _ := s.View.Tenant(roles[0].Tenant)
 	if err := s.Alerts.Charge(tenant); err != nil {

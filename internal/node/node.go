@@ -199,7 +199,7 @@ func runOnce(ctx context.Context, stop context.CancelCauseFunc, cfg Config, logg
 		return err
 	}
 	if n.site.OIDC.Issuer != "" {
-		n.api.SignIn = signin.New(n.site.OIDC, os.Getenv("SHARDLOG_OIDC_CLIENT_SECRET"), n.clock.Estimate)
+		n.api.SignIn = signin.New(n.site.OIDC, signin.Secrets{Client: os.Getenv("SHARDLOG_OIDC_CLIENT_SECRET"), Cluster: n.file.Secret}, n.clock.Estimate)
 	}
 	if err := roles[n.self.Role](n); err != nil {
 		return err

@@ -44,7 +44,7 @@ func (p *Provider) verify(ctx context.Context, provider *oidc.Provider, raw stri
 	return token, claims, nil
 }
 
-// checkKind refuses the access, refresh and logout tokens that providers sign with the same keys.
+// checkKind refuses the access, refresh and logout tokens that providers sign with the same keys, if they say what they are.
 func checkKind(raw string, claims map[string]any) error {
 	var header struct {
 		Type string `json:"typ"`
@@ -63,16 +63,21 @@ func checkKind(raw string, claims map[string]any) error {
 		}
 	}
 	switch subject, _ := claims["sub"].(string); {
-	case claims["scp"] != nil: // Entra ID's and Okta's
-		return errors.New("it is an access token")
-	case (claims["scope"] != nil || claims["token_type"] != nil) && claims["azp"] == nil && claims["at_hash"] == nil:
-		return errors.New("it looks like an access token, and has no azp to say whose")
 	case claims["events"] != nil:
 		return errors.New("it is a logout token")
 	case subject == "" || len(subject) > maxSubjectBytes:
 		return fmt.Errorf("it must have a subject of 1 to %d bytes", maxSubjectBytes)
 	}
 	return nil
+}
+
+// couldBeAccessToken reports whether a token has the claims of an access token, and none that only an ID token has.
+// Entra ID's and Okta's access tokens have scp, but so have some ID tokens of AD FS.
+func couldBeAccessToken(claims map[string]any) bool {
+	if claims["at_hash"] != nil || claims["c_hash"] != nil {
+		return false
+	}
+	return claims["scp"] != nil || (claims["scope"] != nil || claims["token_type"] != nil) && claims["azp"] == nil
 }
 
 // checkParty refuses a token that names this client as an audience, but was handed to another.

@@ -29,11 +29,11 @@ const (
 
 // Provider is safe for concurrent use. It is first called when someone signs in, so a node starts without it.
 type Provider struct {
-	config cluster.OIDC
-	secret string
-	now    func() time.Time
-	http   *http.Client
-	slots  chan struct{}
+	config  cluster.OIDC
+	secrets Secrets
+	now     func() time.Time
+	http    *http.Client
+	slots   chan struct{}
 
 	discovering singleflight.Group
 	discovered  atomic.Pointer[discovery]
@@ -44,10 +44,20 @@ type discovery struct {
 	provider *oidc.Provider
 }
 
-// New takes the client's secret, which is empty for a public client, and the clock by which ID tokens expire.
-func New(config cluster.OIDC, secret string, now func() time.Time) *Provider {
-	return &Provider{config: config, secret: secret, now: now, http: &http.Client{Timeout: callTimeout}, slots: make(chan struct{}, maxSignIns)}
+// Secrets are what a node proves itself with.
+type Secrets struct {
+	// Client is the client's secret at the provider, and is empty for a public client.
+	Client string
+	// Cluster is known to all nodes, and to nobody else.
+	Cluster string
 }
+
+// New takes the clock by which ID tokens expire.
+func New(config cluster.OIDC, secrets Secrets, now func() time.Time) *Provider {
+	return &Provider{config: config, secrets: secrets, now: now, http: &http.Client{Timeout: callTimeout}, slots: make(chan struct{}, maxSignIns)}
+}
+
+func (p *Provider) groupsClaim() string { return cmp.Or(p.config.GroupsClaim, "groups") }
 
 func (p *Provider) discover(ctx context.Context) (*discovery, error) {
 	if d := p.discovered.Load(); d != nil {
@@ -68,7 +78,7 @@ func (p *Provider) discover(ctx context.Context) (*discovery, error) {
 			scopes = append(scopes, "groups")
 		}
 		p.discovered.Store(&discovery{
-			oauth:    oauth2.Config{ClientID: p.config.ClientID, ClientSecret: p.secret, Endpoint: provider.Endpoint(), Scopes: scopes},
+			oauth:    oauth2.Config{ClientID: p.config.ClientID, ClientSecret: p.secrets.Client, Endpoint: provider.Endpoint(), Scopes: scopes},
 			provider: provider,
 		})
 		return nil, nil
@@ -85,7 +95,7 @@ func (p *Provider) AuthorizationURL(ctx context.Context) (string, error) {
 	return d.oauth.AuthCodeURL(""), nil
 }
 
-// Proof is the code that the browser came back with, or else an ID token for the cluster's client id.
+// Proof is the code that the browser came back with, or else an ID token for the cluster's client id, or what ProofForChoice returned.
 type Proof struct {
 	Code         string `json:"code"`
 	CodeVerifier string `json:"code_verifier"`
@@ -98,8 +108,13 @@ type Identity struct {
 	// Subject is who they are to the issuer. Person is only what to call them, and may be another's name too.
 	Issuer, Subject, Person string
 
-	Groups  []string
-	IDToken string
+	Groups []string
+	// WhyNoGroups tells the person where their groups were looked for, if none was found.
+	WhyNoGroups string
+
+	idToken string
+	// tokenSuffices says that idToken alone would give the same identity.
+	tokenSuffices bool
 }
 
 // Identify checks a proof. Its errors are fit for the client.
@@ -114,36 +129,59 @@ func (p *Provider) Identify(ctx context.Context, proof Proof) (Identity, error) 
 		return Identity{}, apierr.New(apierr.OverLimit, "too many people are signing in: try again shortly")
 	}
 	d, err := p.discover(ctx)
-	if err == nil && proof.Code != "" {
-		proof.IDToken, err = p.exchange(ctx, d.oauth, proof)
+	if err != nil {
+		return Identity{}, err
+	}
+	raw := proof.IDToken
+	var exchanged *oauth2.Token
+	earlier, err := p.unseal(raw)
+	if earlier != nil {
+		raw = earlier.IDToken
+	} else if proof.Code != "" {
+		exchanged, raw, err = p.exchange(ctx, d.oauth, proof)
 	}
 	if err != nil {
 		return Identity{}, err
 	}
-	token, claims, err := p.verify(ctx, d.provider, proof.IDToken)
+	token, claims, err := p.verify(ctx, d.provider, raw)
 	if err != nil {
 		return Identity{}, err
 	}
-	return Identity{
+	// What the token endpoint gives as an ID token is one, whatever it looks like.
+	isAmbiguous := couldBeAccessToken(claims)
+	if isAmbiguous && exchanged == nil && earlier == nil {
+		return Identity{}, apierr.New(apierr.Unauthorized,
+			"the ID token is not accepted: it has scopes, so it can't be told from an access token: sign in through a browser")
+	}
+	who := Identity{
 		Issuer: p.config.Issuer, Subject: token.Subject, Person: personOf(claims, token.Subject),
-		Groups: groupsOf(claims[cmp.Or(p.config.GroupsClaim, "groups")]), IDToken: proof.IDToken,
-	}, nil
+		Groups: groupsOf(claims[p.groupsClaim()]), idToken: raw,
+	}
+	switch {
+	case earlier != nil:
+		who.Person, who.Groups = earlier.Person, earlier.Groups
+	case len(who.Groups) == 0:
+		err = p.addUserInfo(ctx, d.provider, exchanged, &who, claims)
+	default:
+		who.tokenSuffices = !isAmbiguous
+	}
+	return who, err
 }
 
-func (p *Provider) exchange(ctx context.Context, oauth oauth2.Config, proof Proof) (idToken string, err error) {
+func (p *Provider) exchange(ctx context.Context, oauth oauth2.Config, proof Proof) (reply *oauth2.Token, idToken string, err error) {
 	oauth.RedirectURL = proof.RedirectURI
-	if p.secret == "" {
+	if p.secrets.Client == "" {
 		oauth.Endpoint.AuthStyle = oauth2.AuthStyleInParams
 	}
-	reply, err := oauth.Exchange(oidc.ClientContext(ctx, p.http), proof.Code, oauth2.VerifierOption(proof.CodeVerifier))
+	reply, err = oauth.Exchange(oidc.ClientContext(ctx, p.http), proof.Code, oauth2.VerifierOption(proof.CodeVerifier))
 	if refusal, ok := errors.AsType[*oauth2.RetrieveError](err); ok && refusal.Response.StatusCode < http.StatusInternalServerError {
-		return "", apierr.New(apierr.Unauthorized, "the identity provider refused the code: %.100s %.200s", refusal.ErrorCode, refusal.ErrorDescription)
+		return nil, "", apierr.New(apierr.Unauthorized, "the identity provider refused the code: %.100s %.200s", refusal.ErrorCode, refusal.ErrorDescription)
 	}
 	if err != nil {
-		return "", apierr.New(apierr.Unavailable, "the identity provider does not answer: %.300s", err.Error())
+		return nil, "", apierr.New(apierr.Unavailable, "the identity provider does not answer: %.300s", err.Error())
 	}
 	idToken, _ = reply.Extra("id_token").(string)
-	return idToken, nil
+	return reply, idToken, nil
 }
 
 // personOf takes no name that the provider says people may have chosen for themselves.

@@ -15,7 +15,7 @@ type claims = map[string]any
 // start returns a provider, and a function that wants a token to be refused with a code, or taken if that is empty.
 func start(t *testing.T) (*standin.IdentityProvider, func(what, token string, want apierr.Code)) {
 	idp := standin.NewIdentityProvider(t)
-	p := New(cluster.OIDC{Issuer: idp.URL, ClientID: standin.ClientID}, "", time.Now)
+	p := New(cluster.OIDC{Issuer: idp.URL, ClientID: standin.ClientID}, Secrets{}, time.Now)
 	return idp, func(what, token string, want apierr.Code) {
 		t.Helper()
 		_, err := p.Identify(t.Context(), Proof{IDToken: token})
@@ -30,10 +30,11 @@ func TestOnlyAnIDTokenOfThisClientSignsIn(t *testing.T) {
 	idp, expect := start(t)
 	both := []string{"wiki", standin.ClientID}
 	for what, c := range map[string]claims{
-		"a plain one":                      {},
-		"Keycloak's":                       {"azp": standin.ClientID, "typ": "ID"},
-		"Cognito's":                        {"token_use": "id"},
-		"ours, which another may read too": {"aud": both, "azp": standin.ClientID},
+		"a plain one":                         {},
+		"Keycloak's":                          {"azp": standin.ClientID, "typ": "ID"},
+		"with scopes, and the hash of a code": {"scp": "openid", "c_hash": "h"},
+		"Cognito's":                           {"token_use": "id"},
+		"ours, which another may read too":    {"aud": both, "azp": standin.ClientID},
 	} {
 		expect(what, idp.IDToken(c), "")
 	}
@@ -44,6 +45,7 @@ func TestOnlyAnIDTokenOfThisClientSignsIn(t *testing.T) {
 		"a party that is no string":                 {"azp": both},
 		"Keycloak's access token":                   {"typ": "Bearer", "azp": standin.ClientID},
 		"Cognito's access token":                    {"token_use": "access"},
+		"our own access token from Entra":           {"scp": "read", "azp": standin.ClientID},
 		"an access token with scopes":               {"scp": "read"},
 		"an access token with a scope and no party": {"scope": "read"},
 		"another's access token of RFC 9068":        {"client_id": "wiki"},

@@ -33,7 +33,9 @@ type IdentityProvider struct {
 
 	mu      sync.Mutex
 	visitor map[string]any
-	codes   map[string]url.Values
+	// userInfo is what the visitor's access token is told, or else a status.
+	userInfo any
+	codes    map[string]url.Values
 }
 
 // NewIdentityProvider serves until the test ends.
@@ -45,6 +47,7 @@ func NewIdentityProvider(t testing.TB) *IdentityProvider {
 	mux.HandleFunc("GET /.well-known/openid-configuration", func(w http.ResponseWriter, _ *http.Request) {
 		reply(w, http.StatusOK, map[string]any{
 			"issuer": p.URL, "authorization_endpoint": p.URL + "/authorize", "token_endpoint": p.URL + "/token", "jwks_uri": p.URL + "/keys",
+			"userinfo_endpoint":                     p.URL + "/userinfo",
 			"id_token_signing_alg_values_supported": []jose.SignatureAlgorithm{jose.ES256},
 		})
 	})
@@ -57,6 +60,7 @@ func NewIdentityProvider(t testing.TB) *IdentityProvider {
 	})
 	mux.HandleFunc("GET /authorize", p.authorize)
 	mux.HandleFunc("POST /token", p.exchange)
+	mux.HandleFunc("GET /userinfo", p.describe)
 	server.Start()
 	t.Cleanup(server.Close)
 	return p
@@ -75,9 +79,40 @@ func (p *IdentityProvider) Flags() []string {
 
 // Expect says who signs in from now on.
 func (p *IdentityProvider) Expect(email string, groups ...string) {
+	subject := "id of " + email
+	p.ExpectClaims(map[string]any{"sub": subject, "email": email, "groups": groups}, map[string]any{"sub": subject})
+}
+
+// ExpectClaims is Expect with the ID token's claims, and UserInfo's claims or else its HTTP status.
+func (p *IdentityProvider) ExpectClaims(inToken map[string]any, userInfo any) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.visitor = map[string]any{"sub": "id of " + email, "email": email, "groups": groups}
+	p.visitor, p.userInfo = inToken, userInfo
+}
+
+const accessToken = "opaque"
+
+func (p *IdentityProvider) describe(w http.ResponseWriter, r *http.Request) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if r.Header.Get("Authorization") != "Bearer "+accessToken {
+		w.WriteHeader(http.StatusUnauthorized)
+	} else if status, isStatus := p.userInfo.(int); isStatus {
+		w.WriteHeader(status)
+	} else {
+		reply(w, http.StatusOK, p.userInfo)
+	}
+}
+
+// Code does what the visitor's browser would, and returns the code with its verifier and redirect address.
+func (p *IdentityProvider) Code() (code, verifier, redirectURI string) {
+	code, verifier, redirectURI = rand.Text(), oauth2.GenerateVerifier(), p.URL+"/back"
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.codes[code] = url.Values{
+		"id_token": {p.IDToken(p.visitor)}, "redirect_uri": {redirectURI}, "code_challenge": {oauth2.S256ChallengeFromVerifier(verifier)},
+	}
+	return code, verifier, redirectURI
 }
 
 // ReplaceKey withdraws the signing key, for a new one.
@@ -132,5 +167,5 @@ func (p *IdentityProvider) exchange(w http.ResponseWriter, r *http.Request) {
 		reply(w, http.StatusBadRequest, map[string]string{"error": "invalid_grant"})
 		return
 	}
-	reply(w, http.StatusOK, map[string]string{"access_token": "unused", "token_type": "Bearer", "id_token": asked.Get("id_token")})
+	reply(w, http.StatusOK, map[string]string{"access_token": accessToken, "token_type": "Bearer", "id_token": asked.Get("id_token")})
 }
