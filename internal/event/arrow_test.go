@@ -19,6 +19,7 @@ import (
 	"github.com/apache/arrow-go/v18/arrow/memory"
 
 	"github.com/lanternwatch/shardlog/internal/block"
+	ownipc "github.com/lanternwatch/shardlog/internal/event/ipc"
 )
 
 func column(name string, t arrow.DataType) arrow.Field {
@@ -121,7 +122,7 @@ func TestArrowMeansWhatJSONDoes(t *testing.T) {
 				t.Errorf("%v: got %v, %v; want %v", c.typ, got, err, want)
 			}
 			var spelt []byte
-			err = ArrowToJSON(bytes.NewReader(stream(t, c.name, []arrow.Array{a, a}, codec...)), func(row []byte) error {
+			err = ArrowToJSON(bytes.NewReader(stream(t, c.name, []arrow.Array{a, a}, codec...)), func([]*ownipc.Column) {}, func(row []byte) error {
 				spelt = append(append(spelt, row...), '\n')
 				return nil
 			})

@@ -10,23 +10,27 @@ import (
 
 // ArrowToJSON reads an Arrow stream of any length, up to its end marker, and gives emit each row as
 // the JSON that means the same. The row is good only during the call. A fault of the stream is an *Error.
-func ArrowToJSON(stream io.Reader, emit func(row []byte) error) error {
+// Before the first row, describe is given the columns.
+func ArrowToJSON(stream io.Reader, describe func([]*ipc.Column), emit func(row []byte) error) error {
 	w := &arrowWalk{parser: new(parser), mostDecompressed: maxUnfoldedBytes}
-	return w.spellAll(ipc.NewStreamReader(stream, w), emit)
+	return w.spellAll(ipc.NewStreamReader(stream, w), describe, emit)
 }
 
 // ArrowFileToJSON is ArrowToJSON for an Arrow file.
-func ArrowFileToJSON(file *io.SectionReader, emit func(row []byte) error) error {
+func ArrowFileToJSON(file *io.SectionReader, describe func([]*ipc.Column), emit func(row []byte) error) error {
 	w := &arrowWalk{parser: new(parser), mostDecompressed: maxUnfoldedBytes}
-	return w.spellAll(ipc.NewFileReader(file, w), emit)
+	return w.spellAll(ipc.NewFileReader(file, w), describe, emit)
 }
 
-func (w *arrowWalk) spellAll(r *ipc.Reader, emit func(row []byte) error) error {
+func (w *arrowWalk) spellAll(r *ipc.Reader, describe func([]*ipc.Column), emit func(row []byte) error) error {
 	for {
 		var batch *ipc.Array
 		w.decompressed = 0
 		if err := w.step(func() { batch = w.next(r) }); err != nil || batch == nil {
 			return err
+		}
+		if w.row == 0 {
+			describe(batch.Column.Children)
 		}
 		for i := range batch.Len {
 			w.held, w.reserved, w.visits, w.texts = 0, 0, 0, 0 // nothing of a row is kept

@@ -45,6 +45,8 @@ type Reader struct {
 	file   *io.SectionReader
 	blocks []io.Reader
 	budget Budget
+	// metadata counts the pairs in the columns' metadata.
+	metadata int
 
 	schema       *Column
 	columns      int

@@ -48,6 +48,10 @@ type Column struct {
 	Unit int64
 	// Scale is the decimal places of a Decimal.
 	Scale int
+	// IsBinary marks Bytes, and a Text that is not stated to be text.
+	IsBinary bool
+	// Extension names the extension type that the values are the storage of, if there is one.
+	Extension []byte
 
 	// width is the bytes in a value, or in an offset. Text without is in views,
 	// and a List without has fixed items each.
@@ -67,6 +71,8 @@ type dictionary struct {
 const (
 	maxColumns = 1 << 15
 	maxDepth   = 64
+	// maxMetadata bounds the pairs of all columns' metadata together.
+	maxMetadata = 32 * maxColumns
 )
 
 // readChildren reads a vector of Field tables.
@@ -90,12 +96,38 @@ func (r *Reader) readChildren(t table, slot, depth int) ([]*Column, error) {
 		if !c.setType(field.int(2, 1, 0), field.table(3)) {
 			return nil, fmt.Errorf("column %.64q has a type that is not supported", c.Name)
 		}
+		if err := r.setExtension(c, field); err != nil {
+			return nil, err
+		}
 		if encoding := field.table(4); encoding.buf != nil && !r.setDictionary(c, encoding) {
 			return nil, fmt.Errorf("column %.64q has a bad dictionary", c.Name)
 		}
 		columns = append(columns, c)
 	}
 	return columns, nil
+}
+
+// setExtension refuses an extension type that is stored as bytes, such as DuckDB's HUGEINT, since those would not be its values.
+// A UUID's hex digits are.
+func (r *Reader) setExtension(c *Column, field table) error {
+	pairs, at := field.vector(6, 4)
+	if r.metadata += len(pairs) / 4; r.metadata > maxMetadata {
+		return errors.New("the schema has too much metadata")
+	}
+	for i := 0; i < len(pairs); i += 4 {
+		pair := field.follow(at + i)
+		if key, _ := pair.vector(0, 1); string(key) == "ARROW:extension:name" {
+			c.Extension, _ = pair.vector(1, 1)
+		}
+	}
+	if len(c.Extension) > 0 && string(c.Extension) != "arrow.uuid" && c.holdsBinary() {
+		return fmt.Errorf("column %.64q has the type %.64q, which is not supported: cast it to text or a number", c.Name, c.Extension)
+	}
+	return nil
+}
+
+func (c *Column) holdsBinary() bool {
+	return c.IsBinary || slices.ContainsFunc(c.Children, (*Column).holdsBinary)
 }
 
 // The members of the format's Type union.
@@ -134,6 +166,7 @@ func (c *Column) setType(tag int64, t table) bool {
 		c.Type, c.width = typ, int(width)
 		return allowed == nil || slices.Contains(allowed, width)
 	}
+	c.IsBinary = tag == tagBinary || tag == tagLargeBinary || tag == tagBinaryView || tag == tagFixedBinary
 	switch tag {
 	case tagNull:
 		return set(Null, 0)

@@ -9,6 +9,7 @@ import (
 	"os"
 
 	"github.com/lanternwatch/shardlog/internal/event"
+	"github.com/lanternwatch/shardlog/internal/event/ipc"
 )
 
 // readArrow reads a stream or a file.
@@ -24,7 +25,7 @@ func (f *File) readArrow(in *bufio.Reader, emit func([]byte) error) (err error) 
 	if begins(in, event.ArrowFileMagic) {
 		err = f.readArrowFile(in, counted)
 	} else {
-		err = readArrowStream(in, counted)
+		err = f.readArrowStream(in, counted)
 	}
 	if bad, ok := errors.AsType[*event.Error](err); ok {
 		err = errors.New(bad.Reason)
@@ -35,8 +36,23 @@ func (f *File) readArrow(in *bufio.Reader, emit func([]byte) error) (err error) 
 	return nil
 }
 
-func readArrowStream(in *bufio.Reader, emit func([]byte) error) error {
-	if err := event.ArrowToJSON(in, emit); err != nil {
+// warnOfTypes tells of the columns whose values are saved as they are stored, though they may mean something else.
+func (f *File) warnOfTypes(columns []*ipc.Column) { f.warnOfTypesUnder("", columns) }
+
+func (f *File) warnOfTypesUnder(prefix string, columns []*ipc.Column) {
+	for _, c := range columns {
+		path := prefix + string(c.Name)
+		if c.IsBinary {
+			warnOfBytes(f.warn, path, c.Type == ipc.Bytes)
+		} else if c.Extension != nil && c.Type != ipc.Text {
+			f.warn("type "+path, "column %q has the type %.64q, so its values are saved as they are stored", path, c.Extension)
+		}
+		f.warnOfTypesUnder(path+".", c.Children)
+	}
+}
+
+func (f *File) readArrowStream(in *bufio.Reader, emit func([]byte) error) error {
+	if err := event.ArrowToJSON(in, f.warnOfTypes, emit); err != nil {
 		return err
 	}
 	if _, err := in.Peek(1); err != io.EOF {
@@ -48,7 +64,7 @@ func readArrowStream(in *bufio.Reader, emit func([]byte) error) error {
 // readArrowFile begins at the file's end, and so makes a copy of one that is compressed or comes by a pipe.
 func (f *File) readArrowFile(in io.Reader, emit func([]byte) error) error {
 	if whole := io.NewSectionReader(f.file, 0, f.size); f.regular && begins(bufio.NewReader(whole), event.ArrowFileMagic) {
-		return event.ArrowFileToJSON(whole, emit)
+		return event.ArrowFileToJSON(whole, f.warnOfTypes, emit)
 	}
 	plain, err := os.CreateTemp("", "shardlog-arrow-")
 	if err != nil {
@@ -62,5 +78,5 @@ func (f *File) readArrowFile(in io.Reader, emit func([]byte) error) error {
 	if err != nil {
 		return err
 	}
-	return event.ArrowFileToJSON(io.NewSectionReader(plain, 0, size), emit)
+	return event.ArrowFileToJSON(io.NewSectionReader(plain, 0, size), f.warnOfTypes, emit)
 }

@@ -58,7 +58,7 @@ func TestParquet(t *testing.T) {
 		},
 		"INT96":           {content: parquetColumn("time", parquet.Leaf(parquet.Int96Type), parquet.Int96Value(deprecated.Int96{nine & math.MaxUint32, nine >> 32, 2461047})), events: `{"time":"2026-01-06T09:00:00Z"}`},
 		"a whole decimal": {content: parquetColumn("n", parquet.Decimal(2, 18, parquet.Int64Type), parquet.Int64Value(900719925474099300)), events: `{"n":9007199254740993}`},
-		"fixed bytes":     {content: parquetColumn("id", parquet.Leaf(parquet.FixedLenByteArrayType(2)), parquet.FixedLenByteArrayValue([]byte{1, 255})), events: `{"id":"01ff"}`},
+		"fixed bytes":     {content: parquetColumn("id", parquet.Leaf(parquet.FixedLenByteArrayType(2)), parquet.FixedLenByteArrayValue([]byte{1, 255})), events: `{"id":"01ff"}`, warning: `"id" holds bytes, which are saved as hex`},
 		"a time of day":   {content: parquetColumn("opens", clock, parquet.Int64Value(nine/1e3)), events: `{"opens":32400000000}`},
 		"no date":         {content: parquetColumn("time", clock, parquet.Int64Value(nine/1e3)), refusal: `"09:00:00" is a time of day`},
 		"a large double":  {content: parquetColumn("x", parquet.Leaf(parquet.DoubleType), parquet.DoubleValue(1.2345678901234567e19)), events: `{"x":1.2345678901234567e+19}`},
@@ -161,19 +161,6 @@ func TestParquetsOwnSchemaDecidesTypes(t *testing.T) {
 		"FLOAT16":     {content: annotated(&format.Float16Type{}, 0x00, 0x38), events: `{"x":0.5}`},
 		"a wide time": {content: annotated(wideTime, make([]byte, 16)...), refusal: "column x has a type that events lack"},
 	})
-}
-
-// PRQ3. Only the check runs, since reading the file would take all memory.
-func TestALaterRowGroupIsCheckedByItsOwnCodec(t *testing.T) {
-	type row struct {
-		N int32 `parquet:"n,delta"`
-	}
-	var written bytes.Buffer
-	must(0, parquet.Write(&written, []row{{1}, {2}}, parquet.Compression(&parquet.Zstd), parquet.DataPageVersion(1), parquet.MaxRowsPerRowGroup(1)))
-	file := editFooter(written.Bytes(), func(footer *format.FileMetaData) { footer.RowGroups[1].Columns[0].MetaData.Codec = format.Lz4Raw })
-	if err := checkLZ4(must(parquet.OpenFile(strings.NewReader(file), int64(len(file))))); err == nil {
-		t.Error("pages of zstd passed for LZ4")
-	}
 }
 
 func TestDamagedLZ4IsRefused(t *testing.T) {

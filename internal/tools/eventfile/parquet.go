@@ -1,8 +1,6 @@
 package eventfile
 
 import (
-	"bufio"
-	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -11,7 +9,6 @@ import (
 	"strings"
 
 	"github.com/parquet-go/parquet-go"
-	"github.com/parquet-go/parquet-go/encoding/thrift"
 	"github.com/parquet-go/parquet-go/format"
 )
 
@@ -20,35 +17,31 @@ func (f *File) readParquet(emit func([]byte) error) error {
 	if !f.regular {
 		return errors.New("an empty file or a pipe cannot hold Parquet, which is read from its end: name a file")
 	}
-	var file *parquet.File
-	if err := unpanic(func() (err error) { file, err = parquet.OpenFile(f.file, f.size); return err }); err != nil {
+	file := io.NewSectionReader(f.file, 0, f.size)
+	a := &assembler{warn: f.warn}
+	var footer *parquetFooter
+	var columns *parquet.Column
+	err := unpanic(func() (err error) {
+		if footer, a.unplanned, err = readFooter(file); err == nil {
+			columns, err = footer.root()
+		}
+		return err
+	})
+	if err != nil {
 		return err
 	}
-	if !f.checked {
-		if err := unpanic(func() error { return checkLZ4(file) }); err != nil {
-			return err
-		}
-	}
-	a := &assembler{warn: f.warn, unplanned: file.Metadata().Schema}
-	if listed, ok := file.Lookup("shardlog.json_columns"); ok {
+	if listed, ok := footer.lookup("shardlog.json_columns"); ok {
 		_ = json.Unmarshal([]byte(listed), &a.asJSON) // or else they stay text
 	}
-	_, f.times.isExport = file.Lookup("shardlog.positions")
-	root, err := a.plan(file.Root())
+	_, f.times.isExport = footer.lookup("shardlog.positions")
+	root, err := a.plan(columns)
 	if err != nil {
 		return err
 	}
 	number := 1
-	for i := range file.RowGroups() {
-		var group rowGroup
-		if err := unpanic(func() (err error) { group, err = openRowGroup(file, i); return err }); err != nil {
-			return err
-		}
-		err := eachRowOf(group, func(row parquet.Row) error {
-			err := unpanic(func() error { return a.assemble(root, group.narrow(row)) })
-			if err == nil {
-				err = emit(a.out)
-			}
+	for _, group := range footer.RowGroups {
+		err := a.eachRow(file, root, group, func(row []byte) error {
+			err := emit(row)
 			if err == nil {
 				number++
 			}
@@ -71,58 +64,57 @@ func unpanic(step func() error) (err error) {
 	return step()
 }
 
-func eachRowOf(group parquet.RowGroup, visit func(parquet.Row) error) error {
-	rows := group.Rows()
-	defer rows.Close()
-	batch := make([]parquet.Row, 256)
-	for read := int64(0); ; {
-		var n int
-		readErr := unpanic(func() (err error) { n, err = rows.ReadRows(batch); return err })
-		for _, row := range batch[:n] {
-			if err := visit(row); err != nil {
-				return err
+func (a *assembler) eachRow(file *io.SectionReader, root *node, group rowGroup, visit func([]byte) error) error {
+	if group.Rows == 0 {
+		return nil // Its chunks need have no pages, nor offsets.
+	}
+	if len(group.Columns) != len(a.leaves) || len(a.leaves) == 0 || group.Rows < 0 {
+		return errors.New("the Parquet file is damaged: a row group does not fit the schema")
+	}
+	chunks, rows := make([]*chunkReader, len(a.leaves)), make([][]parquet.Value, len(a.leaves))
+	for i, leaf := range a.leaves {
+		if err := checkCodec(group.Columns[i].Chunk.Codec); err != nil {
+			return fmt.Errorf("column %s: %w", leaf.path, err)
+		}
+		chunks[i] = newChunkReader(file, leaf, group.Columns[i].Chunk)
+	}
+	assemble := func() (err error) {
+		for i, chunk := range chunks {
+			if rows[i], err = chunk.appendRow(rows[i][:0]); err != nil {
+				return chunk.leaf.unreadable(err)
 			}
 		}
-		read += int64(n)
-		switch {
-		case errors.Is(readErr, io.EOF) && read != group.NumRows():
-			return fmt.Errorf("the Parquet file is damaged: a group of %d rows has %d", group.NumRows(), read)
-		case errors.Is(readErr, io.EOF):
-			return nil
-		case readErr != nil:
-			return readErr
+		copy(a.pending, rows)
+		a.out = a.out[:0]
+		return a.value(root)
+	}
+	for range group.Rows {
+		if err := unpanic(assemble); err != nil {
+			return err
+		}
+		if err := visit(a.out); err != nil {
+			return err
 		}
 	}
+	for _, chunk := range chunks {
+		if !chunk.isDone() {
+			return chunk.leaf.unreadable(errors.New("it has more rows than its row group"))
+		}
+	}
+	return nil
 }
 
-// eachPage visits a column chunk's pages as they are stored.
-func eachPage(file *parquet.File, chunk format.ColumnMetaData, visit func(*format.PageHeader, []byte) error) error {
-	pages := bufio.NewReader(io.NewSectionReader(file, cmp.Or(chunk.DictionaryPageOffset, chunk.DataPageOffset), chunk.TotalCompressedSize))
-	headers := thrift.NewDecoder(new(thrift.CompactProtocol).NewReader(pages))
-	next := func() error {
-		var h format.PageHeader
-		if err := headers.Decode(&h); err != nil {
-			return err
-		}
-		page, err := io.ReadAll(io.LimitReader(pages, int64(h.CompressedPageSize)))
-		if err != nil {
-			return err
-		}
-		return visit(&h, page)
+func (n *node) unreadable(err error) error {
+	if _, ok := errors.AsType[unsupported](err); ok {
+		return fmt.Errorf("column %s: %w", n.path, err)
 	}
-	for {
-		if _, err := pages.Peek(1); err == io.EOF {
-			return nil
-		}
-		if err := next(); err != nil {
-			return fmt.Errorf("the Parquet file is damaged in column %s: %w", strings.Join(chunk.PathInSchema, "."), err)
-		}
-	}
+	return fmt.Errorf("the Parquet file is damaged in column %s: %w", n.path, err)
 }
 
 // node is a part of a Parquet schema.
 type node struct {
 	*parquet.Column
+	stated   format.SchemaElement
 	path     string
 	key      []byte
 	children []*node
@@ -137,7 +129,8 @@ type node struct {
 type assembler struct {
 	asJSON []string
 	// unplanned is the rest of the footer's schema, which has the columns depth first.
-	unplanned []format.SchemaElement
+	unplanned []statedColumn
+	leaves    []*node
 	warn      func(topic, format string, args ...any)
 	// pending has each leaf's values that are still to be written in this row.
 	pending [][]parquet.Value
@@ -148,16 +141,25 @@ type assembler struct {
 
 // plan refuses a file before anything is sent, if a column's values could not be kept.
 func (a *assembler) plan(c *parquet.Column) (*node, error) {
-	n := &node{Column: c, path: strings.Join(c.Path(), "."), key: keyOf(c.Name()), first: len(a.pending)}
 	stated := a.unplanned[0]
 	a.unplanned = a.unplanned[1:]
+	n := &node{Column: c, stated: stated.SchemaElement, path: strings.Join(c.Path(), "."), key: keyOf(c.Name()), first: len(a.pending)}
+	if _, isVariant := stated.LogicalType.Value.(*format.VariantType); isVariant {
+		return nil, fmt.Errorf("column %s has a type that events lack (VARIANT): cast it to text", n.path)
+	}
+	if stated.hasUnknownType {
+		a.warn("type "+n.path, "column %q has a type that is not known here, so its values are saved as they are stored", n.path)
+	}
 	if c.Leaf() {
-		a.pending = append(a.pending, nil)
-		n.convert = converterFor(n.path, c.Type(), stated)
-		if slices.Contains(a.asJSON, n.path) {
+		a.pending, a.leaves = append(a.pending, nil), append(a.leaves, n)
+		n.convert = converterFor(n.path, c.Type(), n.stated)
+		switch isFixed := stated.Type.V == format.FixedLenByteArray; {
+		case slices.Contains(a.asJSON, n.path):
 			n.convert = appendRaw
-		} else if n.convert == nil {
-			return nil, fmt.Errorf("column %s has a type that events lack (%v, stored as %v): cast it to text", n.path, c.Type(), stated.Type.V)
+		case n.convert == nil:
+			return nil, fmt.Errorf("column %s has a type that events lack (%.60v, stored as %v): cast it to text", n.path, c.Type(), stated.Type.V)
+		case annotationOf(c.Type()) == nil && stated.LogicalType.Value == nil && (isFixed || stated.Type.V == format.ByteArray):
+			warnOfBytes(a.warn, n.path, isFixed)
 		}
 	}
 	for _, column := range c.Columns() {
@@ -180,15 +182,6 @@ func (a *assembler) plan(c *parquet.Column) (*node, error) {
 		}
 	}
 	return n, nil
-}
-
-func (a *assembler) assemble(root *node, row parquet.Row) error {
-	row.Range(func(leaf int, values []parquet.Value) bool {
-		a.pending[leaf] = values
-		return true
-	})
-	a.out = a.out[:0]
-	return a.value(root)
 }
 
 // skipAbsent consumes a null or an empty list, for which each leaf has one value.

@@ -40,6 +40,9 @@ func converterFor(name string, t parquet.Type, stated format.SchemaElement) conv
 	if _, isNull := annotation.(*format.NullType); !isNull && t.Kind() != parquet.Kind(stated.Type.V) {
 		return nil
 	}
+	if stated.Type.V < format.Boolean || stated.Type.V > format.FixedLenByteArray || annotation == nil && stated.ConvertedType.Valid {
+		return nil // such as INTERVAL, which has no logical type
+	}
 	switch logical := annotation.(type) {
 	case nil:
 		if t.Kind() == parquet.FixedLenByteArray {
@@ -95,6 +98,15 @@ func instant(n int64, unit format.TimeUnit) time.Time {
 	return time.Unix(0, n)
 }
 
+// warnOfBytes is for a Parquet or Arrow column whose bytes could stand for anything.
+func warnOfBytes(warn func(topic, format string, args ...any), path string, isFixed bool) {
+	form := "text"
+	if isFixed {
+		form = "hex digits"
+	}
+	warn("bytes "+path, "column %q holds bytes, which are saved as %s", path, form)
+}
+
 func appendRaw(dst []byte, v parquet.Value) ([]byte, error) {
 	return append(dst, v.ByteArray()...), nil
 }
@@ -121,14 +133,17 @@ func appendPlain(dst []byte, v parquet.Value) ([]byte, error) {
 	case parquet.Int96: // Spark's and Impala's timestamp: nanoseconds into a Julian day
 		const julian1970 = 2440588
 		words := v.Int96()
-		return appendTime(dst, time.Unix((int64(int32(words[2]))-julian1970)*secondsPerDay, int64(words[1])<<32|int64(words[0]))), nil
+		nanos := int64(words[1])<<32 | int64(words[0])
+		// Spark's sum overflows for the latest of its times, and the same overflow here undoes that.
+		micros := (int64(int32(words[2]))-julian1970)*secondsPerDay*1e6 + nanos/1e3
+		return appendTime(dst, time.UnixMicro(micros).Add(time.Duration(nanos%1e3))), nil
 	case parquet.Float:
 		return appendFloat(dst, float64(v.Float()), 32)
 	case parquet.Double:
 		return appendFloat(dst, v.Double(), 64)
 	}
 	if !utf8.Valid(v.ByteArray()) {
-		return nil, errors.New("a value is not UTF-8")
+		return nil, errors.New("a value is not UTF-8: cast the column to text, such as hex or base64")
 	}
 	return appendString(dst, string(v.ByteArray())), nil
 }
