@@ -85,7 +85,7 @@ func testDeletesTakeOnlyWhatWasShown(s shop) {
 		s.must(s.cluster.Client(s.cluster.AdminToken).PutGroup(ctx, "unseen", client.Group{Name: "ops", Scopes: []string{scope}}))
 	}
 	setGroup("query")
-	s.signInWith("unseen", "query", "admin")
+	s.signInWith("unseen", "admin", "query")
 	s.follow("view=team")
 	s.deleteAfter(func() { setGroup("admin") }, "groups", "#groups button", "Remove", "group")
 	s.answer(false)
@@ -97,13 +97,14 @@ func testDeletesTakeOnlyWhatWasShown(s shop) {
 	s.see("#groups", "admin on all")
 }
 
+// signInWith takes the scopes in alphabetical order.
 func (s shop) signInWith(tenant string, scopes ...string) {
 	s.t.Helper()
 	token, err := s.cluster.Client(s.cluster.AdminToken).CreateToken(s.t.Context(), tenant, scopes...)
 	s.must(err)
 	s.answer(true)
 	s.follow("view=dashboards&token=" + token.Token)
-	s.await(`$('#me')?.title.startsWith(`+literal(strings.Join(scopes, ", ")+" on")+`)`, "true")
+	s.await(`'«' + $('#me')?.title.split(' on ')[0].split(', ').sort() + '»'`, "«"+strings.Join(scopes, ",")+"»")
 }
 
 func testUnknownKeysAreMarked(s shop) {

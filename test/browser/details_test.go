@@ -85,6 +85,7 @@ func testStumbles(s shop) {
 	s.click("#backtest button", "the last day")
 	s.see("#backtest", "rows at 1 of")
 
+	s.answer(true)
 	s.follow(sqlLink(endlessSQL))
 	s.click("[role=tab]", "Running")
 	s.with("#below tr:has(button)", "md5", "e.querySelector('button').click()")

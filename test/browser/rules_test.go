@@ -60,6 +60,7 @@ func testConflicts(s shop) {
 	s.click("button", "Create")
 	s.await("window.asked", "Replace the rule “r”?")
 	wantSaved(counting(200))
+	s.answer(true)
 
 	panel := func(title string) string {
 		return fmt.Sprintf(`{"title": %q, "kind": "number", "search": {"dataset": "requests"}}`, title)

@@ -93,6 +93,7 @@ func (p tab) leaveBy(selector, holding string) {
 
 func (p tab) watch() {
 	p.eval(`{ window.problems = [];
+		window.confirm = question => (problems.push('an unexpected question: ' + question), true);
 		addEventListener('error', e => problems.push(e.message));
 		addEventListener('unhandledrejection', e => problems.push(e.reason?.stack));
 		addEventListener('securitypolicyviolation', e => problems.push(e.violatedDirective + ' ' + e.sample)); }`)

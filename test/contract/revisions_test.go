@@ -62,6 +62,7 @@ func TestEditsOfARuleOrADashboardAreNotLost(t *testing.T) {
 	for path, body := range bodies {
 		me.call("PUT", path, body, condition, "none").refused(409, "conflict")
 		me.call("PUT", path, body, condition, "none", "Idempotency-Key", path).ok() // A repeat changes nothing.
+		me.call("DELETE", path, "", condition, "7").refused(409, "conflict")
 	}
 	counter = decode[struct{ N int }](me.call("GET", "/v1/dashboards/d", ""))
 	if n := decode[client.Rule](me.call("GET", "/v1/alerts/r", "")).Annotations["n"]; n != fmt.Sprint(editors) || counter.N != editors {

@@ -1,4 +1,5 @@
 // Alert rules, as docs/alerts.md describes them.
+import {APIError, call} from './api';
 import {saveOver, storedRule, type Revised} from './saved';
 import {groupingsOf, type Search} from './search';
 import {intervalSQL, measureSQL, name, placesOf, sourceSQL} from './sql';
@@ -53,10 +54,27 @@ export interface RuleChange {
   silenced?: boolean;
 }
 
-export async function saveRule({content: rule, revision}: Revised<Rule>) {
+function definitionOf(rule: Rule) {
   const {sql, every, unknown_fields, erase_labels, weighted, paused, labels, annotations, notify} = rule;
-  const content = {sql, every, for: rule.for, unknown_fields, erase_labels, weighted, paused, labels, annotations, notify};
-  await saveOver(storedRule(rule.name), {content, revision});
+  return {sql, every, for: rule.for, unknown_fields, erase_labels, weighted, paused, labels, annotations, notify};
+}
+
+export const saveRule = ({content, revision}: Revised<Rule>) =>
+  saveOver(storedRule(content.name), {content: definitionOf(content), revision});
+
+/** saveAfterWarnings first shows what the cluster has to say of a rule, such as that a silence would quiet it at once. */
+export async function saveAfterWarnings(revised: Revised<Rule>) {
+  const path = `${storedRule(revised.content.name).path}?dry_run=true`;
+  const {warnings = []} = await call<{warnings?: string[]}>(path, {method: 'PUT', body: definitionOf(revised.content)}).catch(
+    (error) => {
+      // The save itself reports a refusal, and can tell whether its cause is another user's change.
+      if (error instanceof APIError && error.status === 400) return {warnings: []};
+      throw error;
+    },
+  );
+  if (warnings.length > 0 && !confirm([...warnings, 'Save the rule anyway?'].join('\n\n')))
+    throw new Error(`Not saved: ${warnings.join('; ')}`);
+  await saveRule(revised);
 }
 
 /** A Condition turns a search into a rule: its first measure over the last windowMs is compared with a threshold. */

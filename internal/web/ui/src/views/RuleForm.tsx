@@ -9,7 +9,7 @@ import {originOf} from '../investigate';
 import {go, searchOf, type Link} from '../link';
 import {Backtest} from '../panels/Backtest';
 import {Chart} from '../panels/Chart';
-import {ruleSQL, saveRule, targetTypes, type Rule} from '../rules';
+import {ruleSQL, saveAfterWarnings, targetTypes, type Rule} from '../rules';
 import {noRevision, type Revised} from '../saved';
 import {describeEvents, describeMeasure, groupingsOf} from '../search';
 import {floorTo, parseDuration} from '../time';
@@ -74,7 +74,7 @@ export function EditRule({saved, onSaved, onClose}: {saved: Revised<Rule>; onSav
   const outgrowsLink = !!explore && questionOf(draft) !== questionOf(saved.content);
   const isChanged = toJSON(draft) !== toJSON(saved.content);
   useUnsaved((next) => isChanged && next.get('rule') !== draft.name);
-  const save = () => saveRule({...saved, content: outgrowsLink ? {...draft, annotations} : draft}).then(onSaved);
+  const save = () => saveAfterWarnings({...saved, content: outgrowsLink ? {...draft, annotations} : draft}).then(onSaved);
   return (
     <Dialog title={`Edit ${draft.name}`} action="Save" isChanged={isChanged} onSubmit={save} onClose={onClose}>
       <textarea
@@ -117,7 +117,7 @@ export function NewRule({link}: {link: Link}) {
 
   const save = async () => {
     if (!sql) throw new Error('The threshold must be a number.');
-    await saveRule({content: rule, revision: noRevision});
+    await saveAfterWarnings({content: rule, revision: noRevision});
     isSaved.current = true;
     go({view: 'alerts', rule: rule.name});
   };
