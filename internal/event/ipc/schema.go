@@ -111,7 +111,8 @@ func (r *Reader) readChildren(t table, slot, depth int) ([]*Column, error) {
 // A UUID's hex digits are.
 func (r *Reader) setExtension(c *Column, field table) error {
 	pairs, at := field.vector(6, 4)
-	if r.metadata += len(pairs) / 4; r.metadata > maxMetadata {
+	r.metadata += len(pairs) / 4
+	if r.metadata > maxMetadata {
 		return errors.New("the schema has too much metadata")
 	}
 	for i := 0; i < len(pairs); i += 4 {

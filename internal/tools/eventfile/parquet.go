@@ -22,7 +22,8 @@ func (f *File) readParquet(emit func([]byte) error) error {
 	var footer *parquetFooter
 	var columns *parquet.Column
 	err := unpanic(func() (err error) {
-		if footer, a.unplanned, err = readFooter(file); err == nil {
+		footer, a.unplanned, err = readFooter(file)
+		if err == nil {
 			columns, err = footer.root()
 		}
 		return err
@@ -80,7 +81,8 @@ func (a *assembler) eachRow(file *io.SectionReader, root *node, group rowGroup, 
 	}
 	assemble := func() (err error) {
 		for i, chunk := range chunks {
-			if rows[i], err = chunk.appendRow(rows[i][:0]); err != nil {
+			rows[i], err = chunk.appendRow(rows[i][:0])
+			if err != nil {
 				return chunk.leaf.unreadable(err)
 			}
 		}

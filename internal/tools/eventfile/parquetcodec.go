@@ -57,7 +57,8 @@ func decompressLZ4(codec format.CompressionCodec, packed []byte, size int) ([]by
 func decompressHadoopFrames(packed, page []byte) bool {
 	for len(packed) >= 8 {
 		size, packedSize := int64(binary.BigEndian.Uint32(packed)), int64(binary.BigEndian.Uint32(packed[4:]))
-		if packed = packed[8:]; size > int64(len(page)) || packedSize > int64(len(packed)) {
+		packed = packed[8:]
+		if size > int64(len(page)) || packedSize > int64(len(packed)) {
 			return false
 		}
 		if size > 0 {

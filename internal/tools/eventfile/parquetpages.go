@@ -71,7 +71,8 @@ func (r *chunkReader) appendRow(row []parquet.Value) ([]parquet.Value, error) {
 			r.nextValue++
 		}
 		row = append(row, value.Level(repetition, definition, r.leaf.first))
-		if r.next++; r.leaf.MaxRepetitionLevel() == 0 {
+		r.next++
+		if r.leaf.MaxRepetitionLevel() == 0 {
 			break
 		}
 	}
@@ -157,7 +158,8 @@ func (r *chunkReader) readDataV2(h format.DataPageHeaderV2, packed []byte, size 
 	levelBytes := int(h.RepetitionLevelsByteLength) + int(h.DefinitionLevelsByteLength)
 	levels, values := packed[:levelBytes], packed[levelBytes:]
 	if !h.IsCompressed.Valid || h.IsCompressed.V {
-		if values, err = decompressPage(r.codec, values, size-levelBytes); err != nil {
+		values, err = decompressPage(r.codec, values, size-levelBytes)
+		if err != nil {
 			return err
 		}
 	}
@@ -169,10 +171,12 @@ func (r *chunkReader) setPage(count int, repetitions, definitions []byte, encodi
 		return errors.New("its pages have more values than it states")
 	}
 	r.count, r.next, r.nextValue, r.unread = count, 0, 0, r.unread-int64(count)
-	if r.repetitions, err = decodeLevels(repetitions, r.leaf.MaxRepetitionLevel(), count); err != nil {
+	r.repetitions, err = decodeLevels(repetitions, r.leaf.MaxRepetitionLevel(), count)
+	if err != nil {
 		return err
 	}
-	if r.definitions, err = decodeLevels(definitions, r.leaf.MaxDefinitionLevel(), count); err != nil {
+	r.definitions, err = decodeLevels(definitions, r.leaf.MaxDefinitionLevel(), count)
+	if err != nil {
 		return err
 	}
 	if r.definitions != nil {
