@@ -122,6 +122,7 @@ func NewEvaluator(cfg Config, logger *slog.Logger, registry prometheus.Registere
 		handle(cfg.Server, methodTry, e.handleTry)
 		handle(cfg.Server, methodAnnounce, e.handleAnnounce)
 		handle(cfg.Server, methodReport, e.handleReport)
+		handle(cfg.Server, methodRelay, e.handleRelay)
 	}
 	return e
 }
@@ -307,6 +308,15 @@ func (e *Evaluator) handleAnnounce(_ context.Context, s logtypes.Shard) (struct{
 		signal(d.wake)
 	}
 	return struct{}{}, nil
+}
+
+func (e *Evaluator) handleRelay(ctx context.Context, request notify.RelayedCall) (notify.RelayedReply, error) {
+	if e.cfg.Muted {
+		return notify.RelayedReply{}, errMuted
+	}
+	ctx, cancel := context.WithTimeout(ctx, maxTryTimeout)
+	defer cancel()
+	return e.cfg.Notifier.PostRelayed(ctx, request)
 }
 
 func (e *Evaluator) handleTry(ctx context.Context, request tryRequest) (tryReply, error) {

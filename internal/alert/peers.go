@@ -4,10 +4,13 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/alert/notify"
 	"github.com/lanternwatch/shardlog/internal/base/access"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
@@ -22,6 +25,7 @@ const (
 	methodAnnounce  = "alert.announce.1"
 	methodHeartbeat = "alert.heartbeat.1"
 	methodReport    = "alert.report.1"
+	methodRelay     = "alert.relay.1"
 )
 
 const (
@@ -155,6 +159,15 @@ func firstReply[Reply any](ctx context.Context, p *Peers, s logtypes.Shard, stag
 		}
 	}
 	return last.reply, last.err
+}
+
+// Relay has a query node on another host than this call a target. Each time it picks one at random, in case that is down.
+func (p *Peers) Relay(ctx context.Context, ownHost string, request notify.RelayedCall) (notify.RelayedReply, error) {
+	others := slices.DeleteFunc(slices.Clone(p.table.Load().Nodes()), func(n place.Node) bool { return n.Host == ownHost })
+	if len(others) == 0 {
+		return notify.RelayedReply{}, errors.New("no other host has a query node")
+	}
+	return call[notify.RelayedReply](ctx, p, &others[rand.N(len(others))], methodRelay, request)
 }
 
 type tryRequest struct {

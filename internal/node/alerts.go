@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"net"
 	"slices"
 
@@ -66,6 +67,9 @@ func (n *node) watchQueryNodes(server *rpc.Server, pool *rpc.Pool) {
 func (n *node) runEvaluator(cfg alert.Config) *alert.Evaluator {
 	cfg.Notifier = notify.NewClient(n.notifyPolicy)
 	cfg.Notifier.PublicURL, cfg.Notifier.Sender = n.site.PublicURL, notify.SenderOf(n.file.ID)
+	cfg.Notifier.Relay = func(ctx context.Context, call notify.RelayedCall) (notify.RelayedReply, error) {
+		return cfg.Peers.Relay(ctx, n.self.Host, call)
+	}
 	n.closers = append(n.closers, cfg.Notifier.Close)
 	cfg.Name, cfg.Log, cfg.Layout, cfg.View, cfg.Peers = n.self.Name, n.log, n.layout(), n.view, n.api.Alerts.Peers
 	cfg.Clock, cfg.Hurry, cfg.Muted, cfg.ClusterVersion = n.clock, n.file.Hurry, n.file.MuteAlerts, n.view.ClusterVersion

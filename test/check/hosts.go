@@ -16,7 +16,7 @@ import (
 type hostsCommand struct {
 	loadFlags
 	workspace
-	Faults []string      `help:"Kinds of fault, in order; all but webhook-out by default: ${hostFaults}."`
+	Faults []string      `help:"Kinds of fault, in order; all by default: ${hostFaults}."`
 	Hold   time.Duration `default:"18s" help:"How long a fault lasts. Calls are judged from 10s on."`
 	Rest   time.Duration `default:"6s" help:"How long to leave the cluster alone before each fault, so that the last victim takes its work back."`
 	Shards int           `default:"12"`

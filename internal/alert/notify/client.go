@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -43,8 +44,13 @@ type Client struct {
 	Sender string
 	// PublicURL, if set, is where people reach the web page. Messages link to it.
 	PublicURL string
+	// Relay, if set, has another node make a call: see relay.go. It needs a client from NewClient.
+	Relay func(context.Context, RelayedCall) (RelayedReply, error)
 
 	http *http.Client
+	dial func(ctx context.Context, network, address string) (net.Conn, error)
+	// cutOff has the addresses that another node has lately reached, and this one has not.
+	cutOff sync.Map
 
 	mu    sync.Mutex
 	slots map[slotKey]*slots
@@ -65,7 +71,7 @@ type slots struct {
 // NewClient returns a client that connects only where the policy allows. It uses no proxy,
 // which would connect for it unchecked, and follows no redirect.
 func NewClient(policy *Policy) *Client {
-	return NewClientOver(&http.Transport{
+	c := NewClientOver(&http.Transport{
 		DialContext:            policy.dial,
 		TLSHandshakeTimeout:    10 * time.Second,
 		DisableCompression:     true,
@@ -74,6 +80,8 @@ func NewClient(policy *Policy) *Client {
 		IdleConnTimeout:        30 * time.Second,
 		MaxResponseHeaderBytes: maxReplyBytes,
 	})
+	c.dial = policy.dial
+	return c
 }
 
 // NewClientOver is for tests in virtual time, which a real connection would stop.
@@ -118,7 +126,7 @@ func (c *Client) Send(ctx context.Context, to rules.Address, batch []Message, re
 		return err
 	}
 	defer release()
-	return c.post(ctx, target, body)
+	return c.postOrRelay(ctx, batch[0].rule.ID.Tenant, target, body)
 }
 
 // do keeps the URL out of its errors.

@@ -24,8 +24,6 @@ const readyAfterHealing = 30 * time.Second
 type hostFault struct {
 	name   string
 	inject func(c *Hosts, victim *host) (heal func() (bit bool, err error), err error)
-	// named marks faults that are injected only if they are asked for by name.
-	named bool
 }
 
 const joinFault = "join"
@@ -49,7 +47,7 @@ func hostFaults() []hostFault {
 	return append(faults,
 		hostFault{name: "postgres-in", inject: blockInward(portsOf("query", func(m Member) string { return m.Postgres }), fromOtherHosts)},
 		hostFault{name: "front-in", inject: blockInward(front, fromOtherHosts)},
-		hostFault{name: "webhook-out", inject: (*Hosts).blockWebhooks, named: true},
+		hostFault{name: "webhook-out", inject: (*Hosts).blockWebhooks},
 		hostFault{name: joinFault, inject: (*Hosts).join})
 }
 
@@ -172,7 +170,7 @@ func (c *Hosts) Run(s HostSchedule) error {
 		chosen = append(chosen, all[i])
 	}
 	if len(chosen) == 0 {
-		chosen = slices.DeleteFunc(all, func(f hostFault) bool { return f.named })
+		chosen = all
 	}
 	rng := rand.New(rand.NewPCG(uint64(s.Seed), 0))
 	for _, f := range chosen {
