@@ -13,8 +13,8 @@ import (
 // clientReadTimeout frees what a vanished client holds. Live ones ping while they wait.
 const clientReadTimeout = 10 * time.Minute
 
-// relayDialTimeout is how long a peer that is alive may take to accept a relayed client.
-const relayDialTimeout = 1500 * time.Millisecond
+// relayDialTimeout is as long as the client waits. A shorter one would drop the link to a peer that is only short of processors.
+const relayDialTimeout = 3 * time.Second
 
 // client implements core.Client.
 type client struct {

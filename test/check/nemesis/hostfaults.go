@@ -29,7 +29,7 @@ type hostFault struct {
 const joinFault = "join"
 
 func hostFaults() []hostFault {
-	faults := []hostFault{{name: "hung-disk", inject: (*Hosts).hangDisk}}
+	faults := []hostFault{{name: "hung-disk", inject: (*Hosts).hangDisk}, {name: "cut-off", inject: (*Hosts).cutOff}}
 	for _, role := range rolesWithRPC {
 		rpc := portsOf(role, func(m Member) string { return m.RPC })
 		faults = append(faults,
@@ -62,6 +62,10 @@ func HostFaults() (names []string) {
 func (c *Hosts) hangDisk(victim *host) (func() (bool, error), error) {
 	thaw := func() (bool, error) { return true, runAll(exec.Command("fsfreeze", "--unfreeze", victim.disk)) }
 	return thaw, runAll(exec.Command("fsfreeze", "--freeze", victim.disk))
+}
+
+func (c *Hosts) cutOff(victim *host) (func() (bool, error), error) {
+	return victim.drop("input", fromOtherHosts)
 }
 
 // A portKind returns one kind of port of a member, or "" if it has none.
