@@ -10,4 +10,10 @@
 
 **Likely cause.** The reserve is synced between giving up room and the write that needs it, so on ext4 the other program has a whole journal commit to take it. The step doubles after each lost race, until the reserve is empty.
 
-**What is left.** No fix was tried, since there was no time to test a change to the reserve. Writing into the reserve's own file would close the gap. Until then, stop the other program and free some room, or give the log a file system of its own.
+**What is left.** The node heals by itself once the other program is stopped and some room is freed (`TestALogWhoseReserveWasTakenHealsOnceThereIsRoom`). Until then it refuses deletes and drops. A file system of its own for the log avoids that.
+
+**Designs that were considered, and not built.** Any room that the node frees can be lost, so it must never free any:
+
+- Preallocating the tail of the current file covers the deletes, but not the rewrite, which begins a new file.
+- Renaming the reserve to that new file covers one rewrite. The old files are then freed, and the next rewrite has nothing.
+- Zeroing an old file and keeping it as the next reserve closes that. The core must then count two kinds of room, the current file's tail and the spare file, and begin a rewrite when the tail runs out. That also fixes [LED7](led7-a-restart-lost-the-reserve-to-root.md).

@@ -1,9 +1,9 @@
 # DSK5: A deposed sequencer stayed low on space because of its own entries
 
-- Status: partly fixed
+- Status: fixed
 - Kind: hang
 - Found by: a lead from a model's outside test, confirmed in the simulator, and later on real nodes
-- Test: `TestADeposedSequencerIsNotKeptShortOfRoomByItsOwnEntries` in internal/log/sim. For what is left, `TestOpenBugs/DSK5` in test/known is expected to fail
+- Test: `TestADeposedSequencerIsNotKeptShortOfRoomByItsOwnEntries` in internal/log/sim
 - Cost: a node that only its uncommitted entries make low on space goes through its replicas at each flush
 
 **How it showed.** A sequencer with a small disk was cut off, and took records until it was low on space. Once it was back it said that its disk was full, and fell behind for good, while the other two served.
@@ -14,4 +14,4 @@ The lead blamed [FUL1](ful1-a-delete-on-full-log-disks.md)'s fix. But the test a
 
 **Fix.** A follower whose last entry is from an earlier epoch than its sequencer's does not count that log's uncommitted entries as growth. In the simulator, the room that was held for them is then enough for it to be fed.
 
-**What is left.** On real nodes the reserve holds that room a second time, and the bug still shows: see [CAP3](cap3-the-cushion-keeps-a-node-full.md). And if something else has taken that room meanwhile, the node is low on space like any other, and keeps the entries until it is fed.
+On real nodes the reserve held that room a second time, which was [CAP3](cap3-the-cushion-keeps-a-node-full.md). If something else has taken that room meanwhile, the node is low on space like any other, and keeps the entries until it is fed.

@@ -1,13 +1,13 @@
 # FNL1: A compactor stayed degraded after a split had healed
 
-- Status: open, no fix tried
+- Status: fixed
 - Kind: broken promise
 - Found by: a model's outside test
-- Test: `TestABlockThatIsNoLongerTriedIsNotReported` in internal/compactor is expected to fail
-- Cost: none
+- Test: `TestABlockIsReportedOnlyWhileItIsTried` and `TestBlocksCollectedBehindAStaleViewAreNotCalledLost` in internal/compactor
+- Cost: one read of the log's position for each job that meets a lost block
 
-**How it showed.** Two of five hosts were cut off for 55 s under load. In 2 of 4 runs a compactor still said "compaction keeps failing" 120 s after the healing. The answers were exact.
+**How it showed.** Two of five hosts were cut off for 55 s under load. In 2 of 4 runs a compactor still said "compaction keeps failing" 120 s after the healing. Some also advised giving up sound blocks. The answers were exact.
 
-**Cause, by reading.** A failure is kept under its job's first block, until that job succeeds here, the block goes, or 6 minutes pass. The same record makes the planner erase first, so forgetting it sooner needs care.
+**Causes.** A failure was reported until its job succeeded here, its block went, or 6 minutes passed. And a job called a block lost by the node's own view, which behind a split still had blocks that were rightly collected.
 
-**A lead.** In 3 of the 4 runs, a compactor that had been cut off also logged that blocks can't be read, with the advice to give them up by a delete. `setAside` asks only the node's own view whether they were collected, and that was probably stale.
+**Fix.** A block is reported only for 15 s after a failure, or while the try that followed it runs. The record stays for the planner, which erases such a dataset first. A loss is confirmed against the log's committed position before it is reported.

@@ -16,3 +16,8 @@
 
 **Two other log nodes are dead, and all voters restart.** The log may have moved to those two and one more, which has forgotten it, while its former voters came back on old disks. That can't be told from a log that never moved.
 But it takes former voters that go back together, which [can go unnoticed](kn16-stale-files-and-joint-rollbacks.md) among present ones. So the wait is a choice of safety, and not forced.
+
+**Healing.** In the first two cases the log resumes within 5 s of the missing node's start, with no operator and no loss: `TestALogThatWaitsResumesOnceAMissingNodeStarts`. Meanwhile its callers are refused, and nothing is acknowledged.
+
+**Two ways out of the third case, by argument only.** Once the four voters A, B, C and D have committed, reports from A and D meet every majority that B was in. That is not enough: B and C can commit the removal of A without either, so the pledge would have to last until C has left.
+Or C could leave first, since with the voters A and B a restart needs only the other one. But B and D can then commit D's addition without A, and the rule for a log that may have moved spares one silent witness, which may be D. Both need a new safety argument and cluster version.

@@ -51,6 +51,8 @@ var lanes = []lane{
 		about: "the tests in nested modules"},
 	{name: "coded-faults", cores: 12, steps: checkCodedFaults, needs: []program{shardlog},
 		about: "the checker, on coded blobs, with shippers, exports and backups"},
+	{name: "hosts", cores: 8, steps: checkHosts, needs: []program{shardlog},
+		about: "the checker, on hosts with a hung disk or a blocked port, and on a join"},
 	{name: "planted", cores: 4, steps: plantBugs,
 		about: "the checker, on builds with bugs that it must catch"},
 }
@@ -115,6 +117,14 @@ func checkCodedFaults(s setting) []step {
 	return []step{command("go", "run", checker, "--seed", "1", "--duration", "0s", "--hold", "1s", "--rate", "1000", "--shards", "6", "--nodes", "3,10,3,3,3,3",
 		"--faults", "lose-coded-hosts,damaged-fragments,power-cut-in-coding", "--also", "all", "--rest", "10s", // A dataset must grow before a query of it takes passes.
 		"--require", "blob_coded_copies_total,blob_client_degraded_reads_total", "--binary", shardlog.path(s))}
+}
+
+func checkHosts(s setting) []step {
+	if os.Geteuid() != 0 {
+		return []step{command("echo", "SKIPPED: it needs root")}
+	}
+	return []step{command("go", "run", checker, "hosts", "--rate", "300", "--watch-rate", "100", "--ease", "2", "--hold", "15s",
+		"--faults", "hung-disk,log-rpc-deaf,log-rpc-out,blob-rpc-out,join", "--binary", shardlog.path(s))}
 }
 
 func checkCoding(s setting) []step {

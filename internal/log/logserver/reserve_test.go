@@ -278,3 +278,17 @@ func TestAProgramThatKeepsWritingGetsLittleOfTheReserve(t *testing.T) {
 		}
 	}
 }
+
+// DSK4. Another program has taken all that the reserve gave up, and is then stopped and its files removed.
+func TestALogWhoseReserveWasTakenHealsOnceThereIsRoom(t *testing.T) {
+	t.Parallel()
+	l := newLone(t, false, newTriagedChain)
+	l.appendOnce(2, nil)
+	for l.takeTheLastByte(); l.reserve.release(reserveStep); {
+		l.takeTheLastByte()
+	}
+	l.await("the node says that its disk is full", func() bool { return l.Problem() != nil })
+	l.dir.SetCapacity(l.dir.Used() + 64<<20)
+	l.appendOnce(1, nil)
+	l.await("the node is whole again", func() bool { return l.Problem() == nil && l.reserve.bytes.Load() >= l.reserveWanted()-reserveStep })
+}

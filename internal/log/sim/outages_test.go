@@ -101,11 +101,7 @@ func TestAVoterRestartsWhileADeadOneIsReplaced(t *testing.T) {
 
 func TestALogOutlivesOneMoreHostBesideALostZone(t *testing.T) {
 	expectFailure(t, "KN33", "abcdef", func(s script) {
-		s.listInZones("ABCDEF", "xyzxyz")
-		s.expectService(true, 15*time.Second)
-		s.stopAll(s.a, s.hosts[3])
-		s.expectService(true, time.Minute)
-		s.stopAll(s.oracle(0).sequencer)
+		s.loseAZoneAndTheSequencer()
 		s.expectService(true, 20*time.Second)
 	})
 }
