@@ -74,7 +74,7 @@ func (v *Verdict) checkAlerts() {
 			noticed[notice.Rule] = true
 		} else if endsNotice(notice) {
 			j.checkOneBody(op, notice)
-			if !noticed[notice.Rule] {
+			if !noticed[notice.Rule] && !v.noticeMayBeLost(op) {
 				v.violate(history.Alerts, "a notice is ended that was never sent: "+seen.Delivery, op)
 			}
 		} else if seen.Delivery != "" {

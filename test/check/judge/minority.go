@@ -72,3 +72,11 @@ func (v *Verdict) checkSignal(op *history.Op, faults []*history.Op) {
 		v.violate(history.Timely, fmt.Sprintf("an alert came %.1fs past its limit, beside %s", time.Duration(op.Returned-due).Seconds(), beside), op)
 	}
 }
+
+// noticeMayBeLost reports whether a notice's end follows a fault during which its sender could not tell that the notice never arrived.
+func (v *Verdict) noticeMayBeLost(end *history.Op) bool {
+	return slices.ContainsFunc(v.ops, func(op *history.Op) bool {
+		return op.Kind == history.Fault && op.Fault.Minority != nil && op.Fault.Minority.HidesWebhooks &&
+			op.Sent.Add(staleAfter) < end.Sent && end.Sent < op.Returned.Add(recoversWithin)
+	})
+}
