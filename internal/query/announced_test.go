@@ -11,7 +11,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/query/leaf"
 	"github.com/lanternwatch/shardlog/internal/query/scan"
 	"github.com/lanternwatch/shardlog/internal/query/spread"
-	"github.com/lanternwatch/shardlog/internal/query/views"
+	"github.com/lanternwatch/shardlog/internal/query/views/tally"
 	"github.com/lanternwatch/shardlog/internal/replay"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
@@ -73,9 +73,9 @@ func TestViewsLoseExactlyTheRowsOfTheDeleteThatFollowsAnAnnouncement(t *testing.
 	const first, wider = "SELECT count(*), sum(k) FROM d", "SELECT count(*), sum(v % 1000) FROM d"
 	compare(first)
 	for _, step := range []struct{ announced, deleted string }{{"k = 2", "k = 2"}, {"k IN (2, 3)", "k IN (2, 3)"}, {"k = 4", "k IN (4, 5)"}} {
-		before := h.owner.views.Count(views.FetchedAhead)
+		before := h.owner.views.Count(tally.FetchedAhead)
 		h.announce(step.announced)
-		h.eventually("the rows are fetched ahead", func() bool { return h.owner.views.Count(views.FetchedAhead) > before })
+		h.eventually("the rows are fetched ahead", func() bool { return h.owner.views.Count(tally.FetchedAhead) > before })
 		compare(wider) // At first its field is not among those that were fetched.
 		h.delete(step.deleted)
 		compare(first)

@@ -6,36 +6,36 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/lanternwatch/shardlog/internal/query/views"
+	"github.com/lanternwatch/shardlog/internal/query/views/tally"
 	"github.com/lanternwatch/shardlog/test/plant"
 )
 
 // auditBugs has one for each way in which a kept result is made or served.
 var auditBugs = []struct{ name, file, correct, wrong string }{
-	{"a fold skips a millisecond", "views/fold.go", "sum.Scan(ctx, rows.Block, rows.within)", "sum.Scan(ctx, rows.Block, sql.Range{Min: rows.within.Min + 1, Max: rows.within.Max})"},
+	{"a fold skips a millisecond", "views/state/fold.go", "sum.Scan(ctx, rows.Block, rows.Within)", "sum.Scan(ctx, rows.Block, sql.Range{Min: rows.Within.Min + 1, Max: rows.Within.Max})"},
 	{"a cube leaves out a class", "../engine/cube.go", "Columns: c.classes}", "Columns: c.classes, Hidden: RowSet(nil).With(c.classes.Rows, []uint32{0})}"},
 	{"kept rows take the wrong numbers from a dictionary", "../block/lexicon.go", "p.codes[entries[i]] = number", "p.codes[entries[i]] = min(number, numbers[0])"},
-	{"a segment is read without its outliers", "views/intake.go", "more[i] = from.outliersIn(segments[i].times)", "_ = i"},
-	{"the early rows are read without the outliers", "views/early.go", "a.extendEarly(a.new.outliersIn(times))", "a.extendEarly(addition{})"},
-	{"a new block's early rows are lost", "views/intake.go", "err = a.addEarly(p, b)", "_ = b"},
-	{"a segment that is read from blocks owes late rows that it has", "views/backfill.go", "read[i].owesFrom = f.lateRows", "read[i].owesFrom = f.firstLate()"},
-	{"a pane owes late rows that it has", "views/flow.go", "From: int(start - t.first)", "From: 0"},
-	{"late rows are lost when their table is dropped", "views/late.go", "	if some {", "	if false {"},
-	{"a build leaves out the outliers", "views/build.go", "t != nil && from.first == 0 && err == nil", "false"},
-	{"a sweep leaves out the late rows of kept ones", "views/sweep.go", "return s.next.appendOwed(portions, shares)", "return portions"},
-	{"a sweep leaves out the outliers", "views/sweep.go", "for _, rows := range portions {", "for _, rows := range portions[:0] {"},
-	{"a sweep forgets a result that it left open", "views/sweep.go", "range open[1:] {", "range open[:0] {"},
-	{"a remnant's blocks are scanned as well", "views/slicemaker.go", "left == nil || !slices.Contains(left.blocks, part.Block.ID)", "left == nil || true"},
-	{"a pane in bulk leaves out fresh blocks", "views/bulk.go", "fresh = append(fresh, part)", "_ = part"},
-	{"a borrowed pane loses a piece", "views/borrow.go", "mergeInto(ctx, theirs, p.fragments)", "mergeInto(ctx, theirs, p.fragments[min(len(p.fragments), 1):])"},
-	{"the flow keeps deleted rows", "views/hide.go", "next.hidden = t.hidden.With(t.len(), newly)", ""},
-	{"a repair leaves the deleted rows in", "views/repair.go", "if r.removed == nil {", "if true {"},
+	{"a segment is read without its outliers", "views/state/intake.go", "more[i] = from.outliersIn(segments[i].times)", "_ = i"},
+	{"the early rows are read without the outliers", "views/state/readrows.go", "a.extendEarly(a.outliersIn(times))", "a.extendEarly(addition{})"},
+	{"a new block's early rows are lost", "views/state/intake.go", "err = a.addEarly(p, b)", "_ = b"},
+	{"a segment that is read from blocks owes late rows that it has", "views/state/readrows.go", "read[i].owesFrom = f.lateRows", "read[i].owesFrom = f.firstLate()"},
+	{"a pane owes late rows that it has", "views/state/flow.go", "From: int(start - t.first)", "From: 0"},
+	{"late rows are lost when their table is dropped", "views/state/late.go", "	if some {", "	if false {"},
+	{"a build leaves out the outliers", "views/build/scan.go", "t != nil && from.first == 0 && err == nil", "false"},
+	{"a sweep leaves out the late rows of kept ones", "views/state/state.go", "return s.appendOwed(portions, shares)", "return portions"},
+	{"a sweep leaves out the outliers", "views/build/sweep.go", "for _, rows := range portions {", "for _, rows := range portions[:0] {"},
+	{"a sweep forgets a result that it left open", "views/build/sweep.go", "range open[1:] {", "range open[:0] {"},
+	{"a remnant's blocks are scanned as well", "views/saved/make.go", "left == nil || !slices.Contains(left.blocks, part.Block.ID)", "left == nil || true"},
+	{"a pane in bulk leaves out fresh blocks", "views/build/bulk.go", "fresh = append(fresh, part)", "_ = part"},
+	{"a borrowed pane loses a piece", "views/state/borrow.go", "mergeInto(ctx, theirs, p.fragments)", "mergeInto(ctx, theirs, p.fragments[min(len(p.fragments), 1):])"},
+	{"the flow keeps deleted rows", "views/state/hide.go", "next.hidden = t.hidden.With(t.len(), newly)", ""},
+	{"a repair leaves the deleted rows in", "views/state/subtract.go", "if r.removed == nil {", "if true {"},
 	{"an extreme stays when its last rows go", "../engine/agg/cut.go", "a.ties[g] < ties", "a.ties[g] <= ties"},
 	{"a distinct value stays when its last rows go", "../engine/agg/valuecounts.go", "if gone > 0 && gone < times {", "if gone > 0 {"},
 	{"a distinct count's register forgets its next rank", "../sketch/counted.go", "return cell(next)<<rankShift | unknown,", "return unknown,"},
-	{"a rollup forgets the late rows that it owes", "views/tidy.go", "share{r.times, r.tiles[0].owesFrom}, span: sql.NoTime, added: math.MaxInt64}, sql.NoTime\n	if ", "share{r.times, s.next.lateRows}, span: sql.NoTime, added: math.MaxInt64}, sql.NoTime\n	if false && "},
-	{"a slice's blocks are scanned as well", "views/slice.go", "rest.Min = t.times.Max + 1", "rest.Min = t.times.Max - 1e9"},
-	{"a slice keeps the rows that were deleted after it", "views/restore.go", "if len(since) == 0 {", "if len(since) >= 0 {"},
+	{"a rollup forgets the late rows that it owes", "views/state/tidy.go", "share{times, tiles[0].owesFrom}, span: sql.NoTime, added: math.MaxInt64}, sql.NoTime\n	if ", "share{times, d.lateRows}, span: sql.NoTime, added: math.MaxInt64}, sql.NoTime\n	if false && "},
+	{"a slice's blocks are scanned as well", "views/meta/slices.go", "rest.Min = t.Times.Max + 1", "rest.Min = t.Times.Max - 1e9"},
+	{"a slice keeps the rows that were deleted after it", "views/saved/read.go", "if len(since) == 0 {", "if len(since) >= 0 {"},
 }
 
 func TestTheAuditFindsPlantedBugs(t *testing.T) {
@@ -74,15 +74,15 @@ func TestUntilTheAuditObjects(t *testing.T) {
 		s.texts = append(s.texts, s.newQuery())
 	}
 	s.stream(200)
-	for s.count(views.AuditMismatch) == 0 {
+	for s.count(tally.AuditMismatch) == 0 {
 		s.step()
 		_, err := s.try(Request{SQL: s.texts[s.rng.IntN(len(s.texts))]})
 		s.must(err)
-		if s.count(views.Audited) > mostAudits {
+		if s.count(tally.Audited) > mostAudits {
 			t.Fatalf("%d audits saw nothing", mostAudits)
 		}
 	}
-	t.Logf("found after %d audits", s.count(views.Audited))
+	t.Logf("found after %d audits", s.count(tally.Audited))
 }
 
 // Few of the other's slices are both made of remnants and read.
@@ -96,10 +96,10 @@ func TestUntilTheAuditObjectsToARestoredView(t *testing.T) {
 		_, err := h.try(Request{SQL: "SELECT count(*) FROM d WHERE time > now() - interval '30 minutes'"})
 		h.must(err)
 	}
-	h.eventually("a slice is saved", func() bool { ask(); return h.count(views.SliceSaved) > 0 })
+	h.eventually("a slice is saved", func() bool { ask(); return h.count(tally.SliceSaved) > 0 })
 	h.loseViews()
-	h.eventually("the audit objects", func() bool { ask(); return h.count(views.AuditMismatch) > 0 })
-	t.Logf("found after %d audits", h.count(views.Audited))
+	h.eventually("the audit objects", func() bool { ask(); return h.count(tally.AuditMismatch) > 0 })
+	t.Logf("found after %d audits", h.count(tally.Audited))
 }
 
 // The first's panes have too few values for registers, and seldom lose a value's last row.
@@ -112,9 +112,9 @@ func TestUntilTheAuditObjectsToADistinctCount(t *testing.T) {
 		h.clock.Add(1)
 		_, err := h.try(Request{SQL: "SELECT approx_count_distinct(v * 1000 + k), count(DISTINCT k + 1) FROM d"})
 		h.must(err)
-		_, err = h.deleteKey(h.count(views.Audited))
+		_, err = h.deleteKey(h.count(tally.Audited))
 		h.must(err)
-		return h.count(views.AuditMismatch) > 0
+		return h.count(tally.AuditMismatch) > 0
 	})
-	t.Logf("found after %d audits", h.count(views.Audited))
+	t.Logf("found after %d audits", h.count(tally.Audited))
 }

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/lanternwatch/shardlog/internal/query/views"
+	"github.com/lanternwatch/shardlog/internal/query/views/tally"
 )
 
 // A delete by k says nothing of the values that these count, and its rows hold their extremes.
@@ -29,8 +29,8 @@ func TestDeletesSpoilNoPaneThatWasBuiltWithHelp(t *testing.T) {
 				})
 			}
 		}
-		h.eventually("a pane is repaired", func() bool { return h.owner.views.Count(views.PaneRepaired) > 0 })
-		if n := h.owner.views.Count(views.PaneSpoiled); n > 0 {
+		h.eventually("a pane is repaired", func() bool { return h.owner.views.Count(tally.PaneRepaired) > 0 })
+		if n := h.owner.views.Count(tally.PaneSpoiled); n > 0 {
 			t.Errorf("%d panes were spoiled", n)
 		}
 	})
@@ -44,7 +44,7 @@ func TestADeleteSpoilsNoSlice(t *testing.T) {
 	h.must(err)
 	h.scanAll()
 	h.untilServed(h.texts[0], h.answers[0], 0)
-	if h.count(views.SliceRepaired) == 0 || h.count(views.SliceUnusable) > 0 {
-		t.Errorf("%d saved results were repaired, and %d given up", h.count(views.SliceRepaired), h.count(views.SliceUnusable))
+	if h.count(tally.SliceRepaired) == 0 || h.count(tally.SliceUnusable) > 0 {
+		t.Errorf("%d saved results were repaired, and %d given up", h.count(tally.SliceRepaired), h.count(tally.SliceUnusable))
 	}
 }

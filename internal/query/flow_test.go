@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/dataset"
-	"github.com/lanternwatch/shardlog/internal/query/views"
+	"github.com/lanternwatch/shardlog/internal/query/views/tally"
 )
 
 // widen gives an event fields that are sparse, or of mixed types and scales.
@@ -177,8 +177,8 @@ func TestAFlowThatIsShortOfRoomGivesThePlainAnswer(t *testing.T) {
 			t.Parallel()
 			s := newFlowStage(t, 1, 2+seed, func(cfg *Config) { cfg.MemoryBytes = 24 << 20 })
 			s.run(200)
-			if s.count(views.PaneFolded) == 0 || s.count(views.AuditMismatch) > 0 {
-				t.Errorf("%d panes were folded, and %d audits failed", s.count(views.PaneFolded), s.count(views.AuditMismatch))
+			if s.count(tally.PaneFolded) == 0 || s.count(tally.AuditMismatch) > 0 {
+				t.Errorf("%d panes were folded, and %d audits failed", s.count(tally.PaneFolded), s.count(tally.AuditMismatch))
 			}
 		})
 	}
@@ -195,7 +195,7 @@ func TestTheFlowGivesThePlainAnswerWhateverHappens(t *testing.T) {
 				s.must(err)
 			}
 			s.run(400)
-			s.expectEvents(views.Served, views.PaneFolded, views.PaneFromCube, views.PaneBuilt, views.PaneRepaired, views.Audited)
+			s.expectEvents(tally.Served, tally.PaneFolded, tally.PaneFromCube, tally.PaneBuilt, tally.PaneRepaired, tally.Audited)
 		})
 	}
 }
@@ -242,26 +242,26 @@ func TestHeldSnapshotsAgreeWithTheFlowWhileNodesDie(t *testing.T) {
 					s.unplug[1+round/100%2]()
 				}
 			}
-			s.expectEvents(views.Served, views.PaneFolded)
+			s.expectEvents(tally.Served, tally.PaneFolded)
 		})
 	}
 }
 
 // expectEvents checks that each has happened, and that no view has gone wrong.
-func (s *stage) expectEvents(events ...views.Event) {
+func (s *stage) expectEvents(events ...tally.Event) {
 	s.Helper()
 	for _, e := range events {
 		if s.count(e) == 0 {
-			s.Errorf("never %s", views.EventNames[e])
+			s.Errorf("never %s", tally.Names[e])
 		}
 	}
-	for _, e := range []views.Event{views.AuditMismatch, views.Failed, views.Reset} {
+	for _, e := range []tally.Event{tally.AuditMismatch, tally.Failed, tally.Reset, tally.OrderRefused} {
 		if s.count(e) > 0 {
-			s.Errorf("%d times %s", s.count(e), views.EventNames[e])
+			s.Errorf("%d times %s", s.count(e), tally.Names[e])
 		}
 	}
-	for e, name := range views.EventNames {
-		s.Log(name, s.count(views.Event(e)))
+	for e, name := range tally.Names {
+		s.Log(name, s.count(tally.Event(e)))
 	}
 }
 
@@ -291,7 +291,7 @@ func TestAnEstimateBorrowsThePanesOfItsExactForm(t *testing.T) {
 	s := withAlerts(t, "SELECT count(DISTINCT who)"+alertWindow)
 	s.eventually("panes are borrowed", func() bool {
 		s.compare("SELECT approx_count_distinct(who)" + alertWindow)
-		return s.count(views.PaneBorrowed) > 0
+		return s.count(tally.PaneBorrowed) > 0
 	})
 }
 
@@ -299,10 +299,10 @@ func TestANewAlertIsFoldedFromKeptRows(t *testing.T) {
 	t.Parallel()
 	const text = "SELECT who, max(v)" + alertWindow + " GROUP BY 1"
 	s := withAlerts(t, "SELECT count(DISTINCT who), sum(v)"+alertWindow)
-	folded := s.count(views.PaneFolded)
+	folded := s.count(tally.PaneFolded)
 	s.eventually("its panes are folded", func() bool {
 		s.compare(text)
-		return s.count(views.PaneFolded) > folded && s.readsNoBlock(text)
+		return s.count(tally.PaneFolded) > folded && s.readsNoBlock(text)
 	})
 }
 
@@ -334,10 +334,10 @@ func TestAPanelsNextEdgeIsReadBetweenItsRefreshes(t *testing.T) {
 	s.send(list)
 	s.within(time.Minute, "a refresh reads no block", func() bool {
 		s.send([]event{{s.clock.Add(2 * second), 1, 1}})
-		advanced := s.count(views.Advanced)
-		s.eventually("the set advances", func() bool { return s.nodes[0].views.Active() == 0 || s.count(views.Advanced) > advanced })
+		advanced := s.count(tally.Advanced)
+		s.eventually("the set advances", func() bool { return s.nodes[0].views.Active() == 0 || s.count(tally.Advanced) > advanced })
 		s.clock.Add(5*second + second/3)
 		s.compare(text)
-		return s.readsNoBlock(text) && s.count(views.EdgeRead) > 0
+		return s.readsNoBlock(text) && s.count(tally.EdgeRead) > 0
 	})
 }

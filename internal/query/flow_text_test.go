@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternwatch/shardlog/internal/query/views"
+	"github.com/lanternwatch/shardlog/internal/query/views/tally"
 )
 
 // FLO3: these blocks are small as they are stored, and have few rows.
@@ -27,7 +27,7 @@ func TestLongTextIsTakenInALittleAtATime(t *testing.T) {
 			s.stream(300)
 		}
 		s.compare(text)
-		return s.count(views.IntakeCut) > 0
+		return s.count(tally.IntakeCut) > 0
 	})
 }
 

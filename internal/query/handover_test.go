@@ -9,7 +9,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/admit"
 	"github.com/lanternwatch/shardlog/internal/query/fanout"
-	"github.com/lanternwatch/shardlog/internal/query/views"
+	"github.com/lanternwatch/shardlog/internal/query/views/tally"
 )
 
 var handedQueries = map[string]string{"SELECT count(*) FROM d WHERE k < 5": "[[500]]", "SELECT sum(k) FROM d": "[[4500]]"}
@@ -194,7 +194,7 @@ func TestTheFirstNodeToStartColdServesNoOthersShards(t *testing.T) {
 	}
 }
 
-func served(n *Node) int64 { return n.views.Count(views.Served) }
+func served(n *Node) int64 { return n.views.Count(tally.Served) }
 
 // KN41
 func TestAPanelKeepsItsPriorityOnEveryNodeThroughARestart(t *testing.T) {

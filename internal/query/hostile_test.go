@@ -14,7 +14,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/query/leaf"
-	"github.com/lanternwatch/shardlog/internal/query/views"
+	"github.com/lanternwatch/shardlog/internal/query/views/tally"
 	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
@@ -61,7 +61,7 @@ func TestACostlyViewStopsOnceItsQueriesHaveTimedOut(t *testing.T) {
 	_, err := s.try(Request{SQL: text, Timeout: time.Second})
 	wantCode(t, err, apierr.Timeout)
 	deadline := time.Now().Add(20 * time.Second)
-	for s.count(views.Failed) == 0 || s.nodes[0].views.Active() > 0 {
+	for s.count(tally.Failed) == 0 || s.nodes[0].views.Active() > 0 {
 		if time.Now().After(deadline) {
 			t.Fatal("the view is still being built")
 		}
@@ -170,6 +170,6 @@ func TestViewsAreBuiltWhileTheirTenantsScansHoldItsShare(t *testing.T) {
 	const text = "SELECT v, count(*), sum(k) FROM d WHERE time > now() - interval '5 minutes' GROUP BY 1 ORDER BY 3 DESC LIMIT 1"
 	s.within(2*time.Minute, "a view was read", func() bool {
 		_, _ = s.try(Request{SQL: text, Timeout: 10 * time.Second}) // which may itself find no memory
-		return s.count(views.Served) > 0
+		return s.count(tally.Served) > 0
 	})
 }

@@ -19,7 +19,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/dataset"
 	"github.com/lanternwatch/shardlog/internal/engine"
-	"github.com/lanternwatch/shardlog/internal/query/views"
+	"github.com/lanternwatch/shardlog/internal/query/views/tally"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/sql/parse"
 	"github.com/lanternwatch/shardlog/internal/sql/planner"
@@ -354,7 +354,7 @@ func TestLargeBlocksGiveThePlainAnswerThroughDeletesAndRewrites(t *testing.T) {
 	}
 	var repaired int64
 	for _, n := range c.nodes {
-		repaired += n.views.Count(views.PaneRepaired)
+		repaired += n.views.Count(tally.PaneRepaired)
 	}
 	if repaired == 0 {
 		t.Error("no result was carried through a delete")

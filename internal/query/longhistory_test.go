@@ -16,7 +16,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/query/leaf"
 	"github.com/lanternwatch/shardlog/internal/query/scan"
 	"github.com/lanternwatch/shardlog/internal/query/spread"
-	"github.com/lanternwatch/shardlog/internal/query/views"
+	"github.com/lanternwatch/shardlog/internal/query/views/tally"
 	"github.com/lanternwatch/shardlog/internal/replay"
 	"github.com/lanternwatch/shardlog/internal/replay/remotesearch"
 	"github.com/lanternwatch/shardlog/internal/shard"
@@ -93,14 +93,14 @@ func TestAViewOfALongHistoryIsBuiltAndRepairedWithHelp(t *testing.T) {
 			}
 		}
 		compare()
-		if h.owner.views.Count(views.PaneBuiltInBulk) == 0 {
+		if h.owner.views.Count(tally.PaneBuiltInBulk) == 0 {
 			t.Error("no pane was built in bulk")
 		}
 		for _, where := range []string{"k = 3", "k = 996", "v = 17 AND k < 500"} {
 			h.delete(where)
 			compare()
 		}
-		if n := h.owner.views.Count(views.AuditMismatch); n > 0 {
+		if n := h.owner.views.Count(tally.AuditMismatch); n > 0 {
 			t.Errorf("%d audits failed", n)
 		}
 	})

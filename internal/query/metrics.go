@@ -10,7 +10,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/engine"
 	"github.com/lanternwatch/shardlog/internal/query/blockcache"
-	"github.com/lanternwatch/shardlog/internal/query/views"
+	"github.com/lanternwatch/shardlog/internal/query/views/tally"
 )
 
 // metrics have no label for tenants or shards, of which there are thousands.
@@ -47,10 +47,10 @@ func newMetrics(n *Node, registry prometheus.Registerer) *metrics {
 	gauge("standby_views", "Queries that another node serves, and that would get views here if it failed.", func() int64 { return int64(n.views.OnStandby()) })
 	f.NewCounterFunc(opts("view_seconds_total", "The part of busy_seconds_total that went on maintaining and auditing views."), func() float64 { return n.views.Busy().Seconds() })
 	f.NewCounterFunc(opts("view_saving_seconds_total", "The part of view_seconds_total that went on saving slices."), func() float64 { return n.views.Saving().Seconds() })
-	for event, name := range views.EventNames {
+	for event, name := range tally.Names {
 		events := opts("view_events_total", "What has happened to views. An audit_mismatch is a bug.")
 		events.ConstLabels = prometheus.Labels{"event": name}
-		f.NewCounterFunc(events, func() float64 { return float64(n.views.Count(views.Event(event))) })
+		f.NewCounterFunc(events, func() float64 { return float64(n.views.Count(tally.Event(event))) })
 	}
 	counter("dictionary_compactions_total", "Dictionaries that were replaced by empty ones, to be rid of unused values.", n.scanner.DictionaryCompactions)
 	gauge("dictionary_bytes", "Memory that dictionaries hold.", n.scanner.DictionaryBytes)

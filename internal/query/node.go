@@ -46,6 +46,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/query/scan"
 	"github.com/lanternwatch/shardlog/internal/query/spread"
 	"github.com/lanternwatch/shardlog/internal/query/views"
+	"github.com/lanternwatch/shardlog/internal/query/views/policy"
 	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/relational"
 	"github.com/lanternwatch/shardlog/internal/replay"
@@ -132,6 +133,8 @@ type Config struct {
 	Load func() float64
 	// peerTimeout is fanout.Peers.ExtraTimeout, for tests that must know which node serves a shard.
 	peerTimeout time.Duration
+	// viewPolicy is views.Config.Policy, for tests.
+	viewPolicy policy.Policy
 	// CoreWait and HeapExcess are those of a pressure.Gauge. Nil means 0.
 	CoreWait   func() float64
 	HeapExcess func() int64
@@ -310,7 +313,7 @@ func New(cfg Config, logger *slog.Logger, registry prometheus.Registerer) (*Node
 		Layout: n.layout, Shards: n.shards, Writer: n.datasets, Follow: func(shards []logtypes.Shard) { n.leaf.Follow(shards) }, Scanner: n.scanner,
 		NewlyHidden: n.newlyHidden, CPU: n.cpu, Used: n.chargeCPU, Memory: n.memory, StepBytes: n.queryMemory / 2,
 		KeepBytes: memoryBytes / 100 * keptShare, RowBytes: func() int64 { return memoryBytes/100*rowShare + spare - reclaimed() },
-		Lend: n.cache.Lend, Excess: excess, Contended: n.cpu.Contended,
+		Lend: n.cache.Lend, Excess: excess, Policy: cfg.viewPolicy,
 		Hurry: cfg.Hurry, Now: cfg.Now,
 	}, logger)
 	n.leaf = leaf.New(leaf.Config{

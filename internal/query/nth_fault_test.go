@@ -14,7 +14,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
-	"github.com/lanternwatch/shardlog/internal/query/views"
+	"github.com/lanternwatch/shardlog/internal/query/views/tally"
 )
 
 // countdown fails the Nth of the calls that a node makes, in a query or in the upkeep of its views.
@@ -74,11 +74,11 @@ func TestWhicheverCallFailsAnswersAreExactOrRefused(t *testing.T) {
 					s.failNth(t, c, 1+n%48)
 				}
 				t.Log(c.struck.Load(), "faults struck")
-				for e, name := range views.EventNames {
-					t.Log(name, s.count(views.Event(e)))
+				for e, name := range tally.Names {
+					t.Log(name, s.count(tally.Event(e)))
 				}
-				if c.struck.Load() == 0 || s.count(views.AuditMismatch) > 0 {
-					t.Errorf("%d faults struck, and %d audits failed", c.struck.Load(), s.count(views.AuditMismatch))
+				if c.struck.Load() == 0 || s.count(tally.AuditMismatch) > 0 {
+					t.Errorf("%d faults struck, and %d audits failed", c.struck.Load(), s.count(tally.AuditMismatch))
 				}
 			})
 		}

@@ -12,7 +12,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/log"
-	"github.com/lanternwatch/shardlog/internal/query/views"
+	"github.com/lanternwatch/shardlog/internal/query/views/tally"
 	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/test/isolate"
 )
@@ -78,7 +78,7 @@ func TestAnAlertsViewIsNotMadeFromEventsAgainAfterAColdStart(t *testing.T) {
 	const text = "SELECT sum(k) FROM d WHERE time > now() - interval '5 minutes'"
 	s := newStage(t, 1)
 	s.send(events(1000, s.clock.Load()-200*second))
-	made := func() int64 { return s.count(views.PaneBuilt) + s.count(views.PaneFolded) + s.count(views.PaneSwept) }
+	made := func() int64 { return s.count(tally.PaneBuilt) + s.count(tally.PaneFolded) + s.count(tally.PaneSwept) }
 	s.untilServed(text, "[[4500]]", 0)
 	before := made()
 	s.nodes[0].views.DropAll()
@@ -100,7 +100,7 @@ func TestADeleteSpoilsNoPaneOfAMode(t *testing.T) {
 	c.must(err)
 	c.untilServed(text, "[[0]]", 0)
 	isolate.ExpectFailure(t, "DP1", isolate.Limits{}, func(t *testing.T) {
-		if n := c.nodes[0].views.Count(views.PaneSpoiled); n > 0 {
+		if n := c.nodes[0].views.Count(tally.PaneSpoiled); n > 0 {
 			t.Errorf("%d panes were spoiled", n)
 		}
 	})

@@ -17,7 +17,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/dataset"
-	"github.com/lanternwatch/shardlog/internal/query/views"
+	"github.com/lanternwatch/shardlog/internal/query/views/tally"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
@@ -239,11 +239,11 @@ func TestAWindowThatSlidesOverALargeBlockRescansOnlyItsEdges(t *testing.T) {
 			t.Errorf("step %d: %+v", step, a.Stats)
 		}
 		if step == 1 { // A query gets its view when it comes for the second time.
-			firstPanes = c.nodes[0].views.Count(views.PaneBuilt)
+			firstPanes = c.nodes[0].views.Count(tally.PaneBuilt)
 		}
 	}
 	// The window is built once, and again after the delete, and slides by a third of its width. One more build would exceed this bound.
-	if built := c.nodes[0].views.Count(views.PaneBuilt); built >= 3*firstPanes {
+	if built := c.nodes[0].views.Count(tally.PaneBuilt); built >= 3*firstPanes {
 		t.Errorf("%d panes were built, and the first window has %d", built, firstPanes)
 	}
 }

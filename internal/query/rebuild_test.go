@@ -11,7 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/lanternwatch/shardlog/internal/query/views"
+	"github.com/lanternwatch/shardlog/internal/query/views/tally"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
@@ -52,8 +52,8 @@ func BenchmarkRebuild(b *testing.B) {
 			}
 			rebuild("blocks")
 			ahead.Store(int64(time.Hour)) // Blocks that were added just now are not saved.
-			for saved := int64(0); saved == 0 || saved < n.views.Count(views.SliceSaved); time.Sleep(20 * time.Second) {
-				saved = n.views.Count(views.SliceSaved)
+			for saved := int64(0); saved == 0 || saved < n.views.Count(tally.SliceSaved); time.Sleep(20 * time.Second) {
+				saved = n.views.Count(tally.SliceSaved)
 				ask()
 			}
 			b.ReportMetric(n.views.Saving().Seconds(), "saving-s")

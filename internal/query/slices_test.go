@@ -15,7 +15,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
 	"github.com/lanternwatch/shardlog/internal/dataset"
-	"github.com/lanternwatch/shardlog/internal/query/views"
+	"github.com/lanternwatch/shardlog/internal/query/views/tally"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
@@ -65,7 +65,7 @@ func (h *savedHistory) askAll() {
 func (h *savedHistory) awaitSlices(except ...*shard.Slice) {
 	h.Helper()
 	for {
-		saved := h.count(views.SliceSaved)
+		saved := h.count(tally.SliceSaved)
 		all := h.snapshot(h.shard).Slices
 		whole := slices.ContainsFunc(all, func(s *shard.Slice) bool {
 			known := slices.ContainsFunc(except, func(old *shard.Slice) bool { return old.Blob == s.Blob })
@@ -80,7 +80,7 @@ func (h *savedHistory) awaitSlices(except ...*shard.Slice) {
 		}
 		h.eventually("another slice is saved", func() bool {
 			h.askAll()
-			return h.count(views.SliceSaved) > saved || !slices.Equal(h.snapshot(h.shard).Slices, all)
+			return h.count(tally.SliceSaved) > saved || !slices.Equal(h.snapshot(h.shard).Slices, all)
 		})
 	}
 }
@@ -112,9 +112,9 @@ func TestViewsAreBuiltFromSlicesWithoutReadingABlock(t *testing.T) {
 		}
 		return nil
 	})
-	before := h.count(views.SliceServed)
+	before := h.count(tally.SliceServed)
 	h.askAll()
-	if served := h.count(views.SliceServed) - before; served < int64(len(h.texts)) {
+	if served := h.count(tally.SliceServed) - before; served < int64(len(h.texts)) {
 		t.Errorf("%d of %d answers were counted as coming from slices", served, len(h.texts))
 	}
 }
@@ -131,7 +131,7 @@ func TestSlicesTakeInLateEventsAndDeletes(t *testing.T) {
 	h.scanAll()
 	h.loseViews()
 	h.askAll()
-	h.eventually("deleted rows are subtracted from a slice", func() bool { return h.count(views.SliceRepaired) > 0 })
+	h.eventually("deleted rows are subtracted from a slice", func() bool { return h.count(tally.SliceRepaired) > 0 })
 	h.askAll()
 }
 
@@ -171,7 +171,7 @@ func TestASliceThatIsLostOrDamagedIsMadeAgain(t *testing.T) {
 			h.loseViews()
 			h.askAll()
 			h.awaitSlices(spoiled...)
-			if h.count(views.Failed)+h.count(views.Reset) > 0 {
+			if h.count(tally.Failed)+h.count(tally.Reset) > 0 {
 				t.Error("a view was dropped")
 			}
 		})
@@ -224,12 +224,12 @@ func TestRestoredViewsGiveThePlainAnswerWhateverHappens(t *testing.T) {
 				}
 			}
 			// Each round gives the node something to save, changes the dataset under the slices, and has the views built again.
-			for round := 0; round < 5 || s.count(views.SliceRepaired) == 0; round++ {
+			for round := 0; round < 5 || s.count(tally.SliceRepaired) == 0; round++ {
 				if round == 100 {
 					t.Fatal("no deleted row was ever subtracted from a slice")
 				}
-				saved := s.count(views.SliceSaved)
-				for polls := 0; s.count(views.SliceSaved) == saved; polls++ {
+				saved := s.count(tally.SliceSaved)
+				for polls := 0; s.count(tally.SliceSaved) == saved; polls++ {
 					if polls == 100 {
 						t.Fatal("nothing is saved")
 					}
@@ -243,13 +243,13 @@ func TestRestoredViewsGiveThePlainAnswerWhateverHappens(t *testing.T) {
 				s.loseViews()
 				askAll()
 			}
-			for _, e := range []views.Event{views.AuditMismatch, views.Failed, views.Reset} {
+			for _, e := range []tally.Event{tally.AuditMismatch, tally.Failed, tally.Reset, tally.OrderRefused} {
 				if s.count(e) > 0 {
-					t.Errorf("%d times %s", s.count(e), views.EventNames[e])
+					t.Errorf("%d times %s", s.count(e), tally.Names[e])
 				}
 			}
-			for e, name := range views.EventNames {
-				t.Log(name, s.count(views.Event(e)))
+			for e, name := range tally.Names {
+				t.Log(name, s.count(tally.Event(e)))
 			}
 		})
 	}

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
-	"github.com/lanternwatch/shardlog/internal/query/views"
+	"github.com/lanternwatch/shardlog/internal/query/views/tally"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
@@ -68,14 +68,14 @@ func TestSlicesOfASweepsResultsGiveThePlainAnswer(t *testing.T) {
 				h.askAll()
 				return len(h.snapshot(h.shard).Slices) > 0
 			})
-			if spared := h.count(views.RemnantSaved); c.spares && spared == 0 {
+			if spared := h.count(tally.RemnantSaved); c.spares && spared == 0 {
 				t.Error("the blocks were scanned again")
 			}
 			h.loseViews()
 			h.askAll()
-			h.within(time.Minute, "a slice is read", func() bool { h.askAll(); return h.count(views.SliceRead) > 0 })
+			h.within(time.Minute, "a slice is read", func() bool { h.askAll(); return h.count(tally.SliceRead) > 0 })
 			h.askAll()
-			h.expectEvents(views.PaneSwept)
+			h.expectEvents(tally.PaneSwept)
 		})
 	}
 }
@@ -83,7 +83,7 @@ func TestSlicesOfASweepsResultsGiveThePlainAnswer(t *testing.T) {
 func TestANewPanelIsSweptFromKeptRowsWithTheLateOnes(t *testing.T) {
 	t.Parallel()
 	s := withAlerts(t, "SELECT sum(v), count(DISTINCT who) FROM d WHERE time > now() - interval '3 minutes'")
-	for i := 0; s.count(views.PaneSweptFromFlow) < 20; i++ {
+	for i := 0; s.count(tally.PaneSweptFromFlow) < 20; i++ {
 		if i == 100 {
 			t.Fatal("too few panes were swept from the flow")
 		}

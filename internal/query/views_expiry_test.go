@@ -11,7 +11,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/dataset"
-	"github.com/lanternwatch/shardlog/internal/query/views"
+	"github.com/lanternwatch/shardlog/internal/query/views/tally"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/writer"
 )
@@ -75,12 +75,12 @@ func TestAnAdvanceOpensNoPaneOverExpiredTimes(t *testing.T) {
 	s.clock.Add(second) // Only a query with another now() counts as a repeat.
 	s.untilServed(text, "[[1000]]", 0)
 
-	advances := s.count(views.Advanced)
+	advances := s.count(tally.Advanced)
 	s.clock.Add(600 * second)
 	_, err := s.writer.Append(t.Context(), in, &shard.Expire{Dataset: s.id})
 	s.must(err)
-	s.eventually("the view advances", func() bool { return s.count(views.Advanced) > advances+2 || s.count(views.Reset) > 0 })
-	if s.count(views.Reset) > 0 {
+	s.eventually("the view advances", func() bool { return s.count(tally.Advanced) > advances+2 || s.count(tally.Reset) > 0 })
+	if s.count(tally.Reset) > 0 {
 		t.Error("the view broke an invariant, and was dropped")
 	}
 }
@@ -105,12 +105,12 @@ func TestAnAuditAcceptsAPaneThatDeletesHaveEmptied(t *testing.T) {
 	c.untilServed(text, "[[u0 10]]", 0)
 	_, err = dataset.New(c.writer).Delete(t.Context(), c.id, dataset.Deletion{Where: "time < " + stamp(second)})
 	c.must(err)
-	audits := count(views.Audited)
+	audits := count(tally.Audited)
 	c.within(2*time.Minute, "audits are made", func() bool {
 		c.expect(text, "[]")
-		return count(views.Audited) > audits+3 || count(views.AuditMismatch) > 0
+		return count(tally.Audited) > audits+3 || count(tally.AuditMismatch) > 0
 	})
-	if count(views.AuditMismatch) > 0 {
+	if count(tally.AuditMismatch) > 0 {
 		t.Error("a view that was right was said to differ from a plain scan")
 	}
 }

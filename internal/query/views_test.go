@@ -18,7 +18,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/dataset"
-	"github.com/lanternwatch/shardlog/internal/query/views"
+	"github.com/lanternwatch/shardlog/internal/query/views/tally"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/writer"
 )
@@ -43,12 +43,14 @@ func newStageOf(t *testing.T, nodes int, seed uint64, tweaks ...func(*Config)) *
 	now := func() time.Time { return time.Unix(0, s.clock.Load()) }
 	s.cluster = newCluster(t, nodes, 16, append(tweaks, func(cfg *Config) { cfg.Now = now })...)
 	s.log.SetClock(now)
-	s.nodes[0].views.SetNodes(2)
+	if nodes > 0 {
+		s.nodes[0].views.SetNodes(2)
+	}
 	s.writer = writer.New(writer.Config{Log: s.log, Blobs: s.blobs, Layout: s.layout, KeyWindow: time.Hour, Now: now})
 	return s
 }
 
-func (s *stage) count(e views.Event) int64 { return s.nodes[0].views.Count(e) }
+func (s *stage) count(e tally.Event) int64 { return s.nodes[0].views.Count(e) }
 
 // arrive sends a batch, of which some events are late and some early.
 func (s *stage) arrive() {
@@ -156,12 +158,16 @@ func (s *stage) ask(i int) {
 func (s *stage) compare(text string) (served bool) {
 	got, err := s.try(Request{SQL: text})
 	s.must(err)
+	s.compareWithScan(text, got)
+	return got.Stats.BlocksCached > 0
+}
+
+func (s *stage) compareWithScan(text string, got *Answer) {
 	want, err := s.try(Request{SQL: text, NoResultCache: true})
 	s.must(err)
 	if fmt.Sprint(got.Rows, got.Warnings) != fmt.Sprint(want.Rows, want.Warnings) {
 		s.Fatalf("%s\n got %.400s\nwant %.400s", text, fmt.Sprint(got.Rows, got.Warnings), fmt.Sprint(want.Rows, want.Warnings))
 	}
-	return got.Stats.BlocksCached > 0
 }
 
 // buildInBulk has views built in bulk over whatever the changes have left. They are of new queries, so no
@@ -177,7 +183,7 @@ func (s *stage) buildInBulk() {
 		now := s.snapshot(in)
 		s.rewrite(in, now.Position, &now.Dataset, func(b *shard.Block) bool { return b.Level == 0 })
 	}
-	before := s.count(views.PaneBuiltInBulk)
+	before := s.count(tally.PaneBuiltInBulk)
 	for _, query := range stageQueries {
 		text := fmt.Sprintf(query, "v <> 999")
 		s.within(limit, "a view serves "+text, func() bool {
@@ -185,7 +191,7 @@ func (s *stage) buildInBulk() {
 			return s.compare(text)
 		})
 	}
-	s.within(limit, "a pane is built in bulk", func() bool { return s.count(views.PaneBuiltInBulk) > before })
+	s.within(limit, "a pane is built in bulk", func() bool { return s.count(tally.PaneBuiltInBulk) > before })
 	for _, query := range stageQueries {
 		s.compare(fmt.Sprintf(query, "v <> 999"))
 	}
@@ -220,21 +226,21 @@ func TestViewsGiveThePlainAnswerWhateverHappens(t *testing.T) {
 					s.ask(s.rng.IntN(4 * len(stageQueries)))
 				}
 			}
-			for _, e := range []views.Event{views.Served, views.Advanced, views.PaneBuilt, views.PaneRepaired, views.PaneSpoiled, views.Audited} {
+			for _, e := range []tally.Event{tally.Served, tally.Advanced, tally.PaneBuilt, tally.PaneRepaired, tally.PaneSpoiled, tally.Audited} {
 				if s.count(e) == 0 {
-					t.Errorf("never %s", views.EventNames[e])
+					t.Errorf("never %s", tally.Names[e])
 				}
 			}
 			if seed%2 == 0 { // Retention leaves no window long enough.
 				s.buildInBulk()
 			}
-			for _, e := range []views.Event{views.AuditMismatch, views.Failed, views.Reset} {
+			for _, e := range []tally.Event{tally.AuditMismatch, tally.Failed, tally.Reset, tally.OrderRefused} {
 				if s.count(e) > 0 {
-					t.Errorf("%d times %s", s.count(e), views.EventNames[e])
+					t.Errorf("%d times %s", s.count(e), tally.Names[e])
 				}
 			}
-			for e, name := range views.EventNames {
-				t.Log(name, s.count(views.Event(e)))
+			for e, name := range tally.Names {
+				t.Log(name, s.count(tally.Event(e)))
 			}
 		})
 	}
@@ -257,10 +263,10 @@ func TestCompactionCostsAViewNothing(t *testing.T) {
 	c.send(events(1000, 1000))
 	c.untilServed(text, "[[2000 9000]]", 0)
 	n := c.nodes[0]
-	fetches, advances := n.cache.Stats().Fetches, n.views.Count(views.Advanced)
+	fetches, advances := n.cache.Stats().Fetches, n.views.Count(tally.Advanced)
 	_, err := c.compact(s)
 	c.must(err)
-	c.eventually("the view is past the compaction", func() bool { return n.views.Count(views.Advanced) > advances+1 })
+	c.eventually("the view is past the compaction", func() bool { return n.views.Count(tally.Advanced) > advances+1 })
 	// An audit reads the block, and it has its own count.
 	if a := c.expect(text, "[[2000 9000]]"); a.Stats.RowsScanned > 0 || n.cache.Stats().Fetches > fetches+1 {
 		t.Errorf("%+v, after %d fetches", a.Stats, n.cache.Stats().Fetches-fetches)
@@ -282,7 +288,7 @@ func TestAViewKeepsNothingOfDeletedRows(t *testing.T) {
 	c.must(err)
 	c.eventually("the panes and the dictionary have only the rest", func() bool {
 		c.expect(text, "[[9 1]]")
-		return n.views.Count(views.Converted) > 0 && n.views.Bytes() < full/2 && n.scanner.DictionaryBytes() < max(dictionary, 200_000)/2
+		return n.views.Count(tally.Converted) > 0 && n.views.Bytes() < full/2 && n.scanner.DictionaryBytes() < max(dictionary, 200_000)/2
 	})
 }
 
@@ -294,7 +300,7 @@ func TestATenantLosesViewsOnlyIfItHoldsTheMost(t *testing.T) {
 	n, greedy := c.nodes[0], Tenant{ID: tenant.ID + 1}
 	c.id.Tenant = greedy.ID
 	c.send(events(10_000, 0))
-	for i := 0; n.views.Count(views.Evicted) == 0; i++ {
+	for i := 0; n.views.Count(tally.Evicted) == 0; i++ {
 		text := fmt.Sprintf("SELECT v || ' and the number %d', count(*) FROM d GROUP BY 1 LIMIT 1", i/2)
 		if _, err := n.Query(t.Context(), greedy, Request{SQL: text}); err != nil || i > 2000 {
 			t.Fatalf("after %d queries and %d bytes: %v", i, n.views.Bytes(), err)
@@ -390,10 +396,10 @@ func TestTheMemoryOfSlidingViewsStaysLevel(t *testing.T) {
 				for i := range stageQueries {
 					s.ask(len(stageQueries) + i)
 				}
-				advances := s.count(views.Advanced)
+				advances := s.count(tally.Advanced)
 				_, err := s.deleteKey(-1) // A delete has the views advance at once.
 				s.must(err)
-				s.eventually("the views advance", func() bool { return s.count(views.Advanced) > advances })
+				s.eventually("the views advance", func() bool { return s.count(tally.Advanced) > advances })
 			}
 			least = min(least, n.views.Bytes())
 		}
@@ -420,12 +426,12 @@ func TestANodeThatIsShortOfMemoryKeepsOnlyViewsThatPay(t *testing.T) {
 	for range 5 {
 		ask()
 	}
-	if n.views.Count(views.Advanced) > 0 || n.views.Active() > 0 {
+	if n.views.Count(tally.Advanced) > 0 || n.views.Active() > 0 {
 		t.Error("a small window got a view before its query had come six times")
 	}
 	s.eventually("a query that keeps coming is served from a view", func() bool {
 		ask()
-		return s.count(views.Served) > 0
+		return s.count(tally.Served) > 0
 	})
-	s.eventually("the view is dropped once its query has stopped", func() bool { return s.count(views.Shed) > 0 && n.views.Active() == 0 })
+	s.eventually("the view is dropped once its query has stopped", func() bool { return s.count(tally.Shed) > 0 && n.views.Active() == 0 })
 }

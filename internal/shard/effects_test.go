@@ -36,7 +36,8 @@ func replayChecked(c *Catalog, id DatasetID, e logtypes.Entry) error {
 	case has[DatasetReset]:
 	case after.RowsIngested != before.RowsIngested+added:
 		return fmt.Errorf("the effects add %d rows, and the catalog went from %d to %d", added, before.RowsIngested, after.RowsIngested)
-	case deleted && !has[RowsDeleted], after.Expiry != before.Expiry && !has[RowsExpired], after.Settings.Generation > before.Settings.Generation:
+	case deleted && !has[RowsDeleted], after.Expiry != before.Expiry &&
+		!has[RowsExpired], after.Settings.Generation > before.Settings.Generation:
 		return fmt.Errorf("rows were hidden, and the effects are only %v", has)
 	}
 

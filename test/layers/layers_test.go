@@ -46,6 +46,11 @@ var innerLayers = map[string][][]string{
 	"query": {
 		{"fanout", "leaf", "passes", "spread"},
 		{"views"},
+		{"views/build", "views/policy"},
+		{"views/saved"},
+		{"views/state"},
+		{"views/meta"},
+		{"views/grid", "views/tally"},
 		{"scan"},
 		{"blockcache"},
 		{"activity", "memo"},

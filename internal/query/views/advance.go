@@ -4,310 +4,311 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"reflect"
-	"slices"
 	"time"
 
-	"github.com/lanternwatch/shardlog/internal/base/logtypes"
-	"github.com/lanternwatch/shardlog/internal/base/value"
+	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/query/scan"
+	"github.com/lanternwatch/shardlog/internal/query/views/meta"
+	"github.com/lanternwatch/shardlog/internal/query/views/policy"
+	"github.com/lanternwatch/shardlog/internal/query/views/state"
+	"github.com/lanternwatch/shardlog/internal/query/views/tally"
 	"github.com/lanternwatch/shardlog/internal/replay"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/sql"
 )
 
-const (
-	// A shard that joins a set with more rows than maxJoinSteps can read has the set start afresh.
-	maxJoinSteps = 16
-	// A delete reaches a dataset's shards within milliseconds. Taking it in from all of them
-	// at once lets more panes subtract its rows, so an advance tries for that a few times.
-	deleteTries, deletePause = 5, 10 * time.Millisecond
-)
-
-// advance is the step to a new epoch. It hides the flow's rows that new deletes match (hide.go), and
-// leaves those in the panes for a repair. It takes in the new blocks (intake.go). Only now and then does it
-// touch the views: when a segment closes (fold.go), or late rows have had their time (late.go).
+// An advance is the step to a new epoch. It is the state.Director of its draft, and passes the policy's orders on.
 type advance struct {
 	*step
-	old, new *epoch
-	// after is the old snapshots with the new deletes, and deletes those alone, by new snapshot.
-	after   []scan.Snapshot
-	deletes [][]shard.Predicate
-	blocks  []scan.Part // the new ones
+	// views has what the policy knows of the demands.
+	views []*policy.View
+	// room is as of the advance's start.
+	room      policy.Room
+	retention time.Duration
+	flow      *state.Advance // nil until the new rows are in
 }
 
-// advance also begins to read the rows of some times that the flow lacks.
-func (s *step) advance(lacked sql.Range) error {
-	a := &advance{step: s, old: &epoch{}}
-	s.flowBytes = s.capacityForFlow()
+func (s *step) advance(order policy.Step) error {
+	began, at := time.Now(), s.moment()
+	a := &advance{step: s, room: s.maintainer.room(s.pace.Rate(), at)}
 	s.rankAsLong()
-	if s.from != nil {
-		a.old = s.from.epoch
+	if order.Backfill {
+		s.mayInterrupt(s.cancelStep)
 	}
-	began := time.Now()
-	if err := a.takeSnapshots(); err != nil {
+	if err := a.takeIn(); err != nil {
 		return err
 	}
-	if err := s.slot.Acquire(s.ctx); err != nil {
+	if err := a.shapeFlow(order); err != nil {
 		return err
 	}
-	a.alertsFrom = a.keepFrom()
-	deleted, err := a.listDeletes()
-	if err != nil {
-		return err
+	if a.flow.LostRowsOf != 0 {
+		s.limits.LostRows(&s.pace, a.flow.LostRowsOf, time.Now())
 	}
-	a.openViews(deleted != nil)
-	newRepair, err := a.noteDeletes(deleted)
-	if err == nil {
-		err = a.takeIn()
+	for _, account := range s.accounts {
+		account.failed = account.failed || len(s.demands) > 1 && policy.SlowsAdvance(account.spent, time.Since(began), s.job.CPU.Used())
 	}
-	// Queries are waiting for a delete, so folding is put off once.
-	a.foldPutOff = newRepair != nil && !a.foldPutOff
-	if err == nil && !a.foldPutOff {
-		err = a.closeSegments(a.closeUntil())
-	}
-	if err == nil && newRepair == nil && !lacked.Empty() {
-		err = a.backfill(lacked)
-	}
-	if err == nil {
-		err = a.retireRows()
-	}
-	if err == nil && newRepair == nil {
-		err = a.readEarly()
-	}
-	if err == nil && len(a.repairs) == 0 && newRepair == nil {
-		err = a.readEdges()
-	}
-	if err != nil {
-		return err
-	}
-	if newRepair != nil {
-		s.queueRepair(newRepair)
-	}
-	a.dropSlowView(time.Since(began))
-	s.advanced = time.Now()
-	s.counts.add(Advanced, 1)
+	s.pace.EndAdvance(time.Now())
+	s.counts.Add(tally.Advanced, 1)
 	return nil
 }
 
-// ifQuick runs a read that the advance can do without, and gives it up for a delete or after a second. It reports whether that succeeded.
-func (a *advance) ifQuick(read func() error) (done bool, err error) {
-	whole := a.ctx
-	limited, stop := context.WithTimeout(whole, readTimeout)
-	defer stop()
-	reading, interrupt := context.WithCancelCause(limited)
-	defer interrupt(nil)
-	a.set.mu.Lock()
-	a.ctx, a.interrupt = reading, interrupt
-	deleting := a.backlog.deletes
-	a.set.mu.Unlock()
-	done = !deleting && read() == nil
-	a.ctx = whole
-	return done, a.slot.Acquire(whole)
+// mayInterrupt lets a delete call cancel. It reports whether one has come already.
+func (s *step) mayInterrupt(cancel context.CancelCauseFunc) (deleting bool) {
+	s.set.mu.Lock()
+	defer s.set.mu.Unlock()
+	s.interrupt = cancel
+	return s.backlog.Deletes
 }
 
-// takeSnapshots starts the new epoch, and lists what lies between the two.
-func (a *advance) takeSnapshots() error {
+// takeIn moves the draft to the shards' latest snapshots.
+func (a *advance) takeIn() error {
+	held, delta, err := a.takeSnapshots()
+	old := a.draft.Epoch
+	defer func() {
+		if a.draft.Epoch == old {
+			held.release()
+		} else {
+			a.holds[a.draft.Epoch] = held.release
+		}
+	}()
+	if err != nil {
+		return err
+	}
+	if !a.limits.MayJoin(delta.JoinedRows) {
+		return fmt.Errorf("%w: a shard joined with %d rows", state.ErrLostTrack, delta.JoinedRows)
+	}
+	if err := a.slot.Acquire(a.ctx); err != nil {
+		return err
+	}
+	a.dropLexicons()
+	in := state.Intake{Director: a, FlowLimits: a.limits.FlowLimits(a.room), Now: time.Now(), Compile: a.compile, Lexicon: a.lexiconOf}
+	in.Views, a.views = make([]state.View, len(a.demands)), make([]*policy.View, len(a.demands))
+	for i := range a.demands {
+		d := &a.demands[i]
+		in.Views[i], a.views[i] = state.View{ID: d.id, Plan: d.plan}, &d.View
+	}
+	site := siteOf(held.snapshots, 0)
+	a.retention = site.Retention
+	in.Prune = a.limits.BeginAdvance(&a.pace, a.views, a.cfg.Now().UnixNano(), held.logTime, site.Floor, in.Now)
+	a.flow, err = a.draft.Advance(delta, in)
+	return err
+}
+
+// heldSnapshots keep their blocks from being collected.
+type heldSnapshots struct {
+	holds     []*replay.Snapshot
+	snapshots []scan.Snapshot
+	logTime   int64
+}
+
+func (h *heldSnapshots) release() {
+	for _, s := range h.holds {
+		s.Release()
+	}
+}
+
+// takeSnapshots tries a few times for snapshots that all have the same deletes. The caller must release them, also after an error.
+func (a *advance) takeSnapshots() (held *heldSnapshots, delta *state.Delta, err error) {
 	a.cfg.Follow(a.shards)
 	for try := 0; ; try++ {
-		if err := a.takeSnapshotsOnce(try > 0); err != nil {
-			return err
+		held, err = a.hold(try > 0)
+		if err != nil {
+			return held, nil, err
 		}
-		if err := a.listChanges(); err != nil {
-			return err
+		a.set.mu.Lock()
+		changes := maps.Clone(a.changes)
+		a.set.mu.Unlock()
+		delta, err = a.draft.Delta(held.snapshots, changes)
+		if err != nil || !delta.HasUnevenDeletes() || try == policy.DeleteTries {
+			return held, delta, err
 		}
-		uneven := slices.ContainsFunc(a.deletes, func(d []shard.Predicate) bool { return len(d) != len(a.deletes[0]) })
-		if !uneven || try == deleteTries {
-			return nil
-		}
-		time.Sleep(time.Duration(try) * deletePause)
+		held.release()
+		time.Sleep(time.Duration(try) * policy.DeletePause)
 	}
 }
 
-func (a *advance) takeSnapshotsOnce(fresh bool) error {
+func (a *advance) hold(fresh bool) (held *heldSnapshots, err error) {
 	ctx, cancel := context.WithTimeout(a.ctx, a.job.ReadTimeout)
 	defer cancel()
-	a.new = &epoch{deletes: a.old.deletes, flow: a.old.clone()}
-	var held []*replay.Snapshot
-	a.holds[a.new] = func() {
-		for _, s := range held {
-			s.Release()
-		}
-	}
-	var logTime int64
+	held = new(heldSnapshots)
 	for _, id := range a.shards {
 		var s *replay.Snapshot
-		var err error
 		if fresh {
 			s, err = a.cfg.Shards.Fresh(ctx, id, a.set.dataset)
 		} else {
 			s, err = a.cfg.Shards.AtLeast(ctx, id, a.set.dataset, 0)
 		}
 		if err != nil {
-			return err
+			return held, err
 		}
-		s.PinLaterBlocks() // The next step reads every block since, also those that were compacted away.
-		held, logTime = append(held, s), max(logTime, int64(s.Time))
-		a.new.snapshots = append(a.new.snapshots, scan.SnapshotOf(id, s))
+		s.PinLaterBlocks() // The next advance reads every block since, also those that were compacted away.
+		held.holds, held.snapshots = append(held.holds, s), append(held.snapshots, scan.SnapshotOf(id, s))
+		held.logTime = max(held.logTime, int64(s.Time))
 	}
-	a.pace.moveTo(min(max(a.cfg.Now().UnixNano(), logTime), logTime+maxClockLead))
-	a.next.epoch = a.new
-	return nil
+	return held, nil
 }
 
-func (a *advance) listChanges() error {
-	a.set.mu.Lock()
-	changes := maps.Clone(a.changes)
-	a.set.mu.Unlock()
-	a.after, a.deletes, a.blocks = slices.Clone(a.old.snapshots), make([][]shard.Predicate, len(a.new.snapshots)), nil
-	for i := range a.new.snapshots {
-		to := &a.new.snapshots[i]
-		at := a.old.indexOf(to.Shard)
-		if at < 0 {
-			if err := a.join(to); err != nil {
-				return err
-			}
+func (a *advance) compile(p shard.Predicate) (*sql.Condition, error) {
+	c, err := a.cfg.Scanner.Condition(a.set.dataset.Tenant, p)
+	if err == nil {
+		a.pace.NoteDelete(c.Fields, time.Now())
+	}
+	return c, err
+}
+
+// lexiconOf has a field's strings numbered by the node's dictionary, if it has many and queries number them so anyway.
+func (mt *maintainer) lexiconOf(field string) *block.Lexicon {
+	d := mt.cfg.Scanner.Dictionary(mt.set.dataset, field)
+	if d == nil || d.Len() < mt.limits.ManyValues {
+		return nil
+	}
+	if l := mt.lexicons[field]; l == nil || l.Numberer != d {
+		mt.lexicons[field] = &block.Lexicon{Numberer: d}
+	}
+	return mt.lexicons[field]
+}
+
+// dropLexicons lets the dictionaries go that the node has replaced, since they may hold deleted values.
+func (mt *maintainer) dropLexicons() {
+	maps.DeleteFunc(mt.lexicons, func(field string, l *block.Lexicon) bool {
+		return l.Numberer != mt.cfg.Scanner.Dictionary(mt.set.dataset, field)
+	})
+}
+
+// The next methods implement state.Director.
+
+func (a *advance) ExtraFields() []string { return a.pace.DeleteFields() }
+
+func (a *advance) KeepPanes(view int, cutoff, floor int64) sql.Range {
+	return a.policy.KeepPanes(a.views[view], policy.Site{Cutoff: cutoff, Floor: floor, Retention: a.retention})
+}
+
+func (a *advance) Folds(view int, cutoff, floor int64) bool {
+	return a.policy.Folds(a.views[view], policy.Site{Cutoff: cutoff, Floor: floor, Retention: a.retention})
+}
+
+func (a *advance) CatchesUpEarly(view int) bool { return a.policy.CatchesUpEarly(a.views[view]) }
+
+func (a *advance) FirstCutoff() int64 { return a.pace.Watermark(a.limits) }
+
+func (a *advance) Open(f meta.Flow) meta.Opening { return a.policy.Open(f, &a.pace, a.room) }
+
+func (a *advance) MustClose(f meta.Flow) int64 { return policy.MustClose(f, a.room) }
+
+func (a *advance) Retire(f meta.Flow) meta.Retirement {
+	at := a.moment()
+	return a.policy.Retire(f, a.views, &a.pace, a.maintainer.room(a.pace.Rate(), at), at)
+}
+
+func (a *advance) ExpectedRows(times sql.Range) int { return a.pace.ExpectedRows(times, a.room) }
+
+func (a *advance) Arrived(rows int, dense sql.Range) { a.pace.Arrived(rows, dense) }
+
+func (a *advance) Batch(parts []scan.Part) int {
+	var rows, bytes int64
+	for i, p := range parts {
+		rows, bytes = rows+p.Rows(), bytes+int64(p.Block.Bytes)*p.Rows()/int64(max(p.Block.Rows, 1))
+		if i > 0 && !a.room.Fits(rows, bytes) {
+			return i
+		}
+	}
+	return len(parts)
+}
+
+// shapeFlow closes segments, and reads and drops kept rows. Queries wait for an advance that has deletes, so that one reads nothing more.
+func (a *advance) shapeFlow(order policy.Step) (err error) {
+	f := a.flow
+	if !a.pace.PutsOffFolding(f.Deleted) {
+		err = f.CloseSegments(a.policy.CloseUntil(f.DescribeFlow(), &a.pace, a.room, a.moment()))
+	}
+	if err == nil && !f.Deleted && order.Backfill {
+		err = a.backfill(order.Lacked)
+	}
+	if err == nil {
+		err = f.RetireRows(a.Retire(f.DescribeFlow()))
+	}
+	if err == nil && !f.Deleted {
+		err = a.readEarly()
+	}
+	if err == nil && !f.IsRepairing() {
+		err = a.readEdges()
+	}
+	return err
+}
+
+func (a *advance) backfill(lacked sql.Range) error {
+	a.backfills.Add(1)
+	defer a.backfills.Add(-1)
+	segments, err := a.flow.Backfill(a.policy.Backfill(lacked, a.flow.DescribeFlow(), &a.pace, a.room))
+	a.counts.Add(tally.Backfilled, segments)
+	return err
+}
+
+// ifQuick runs a read that the advance can do without, and gives it up for a delete or when it is slow. It reports whether that succeeded.
+func (a *advance) ifQuick(read func() error) (done bool, err error) {
+	whole := a.ctx
+	limited, stop := context.WithTimeout(whole, policy.QuickRead)
+	defer stop()
+	reading, interrupt := context.WithCancelCause(limited)
+	defer interrupt(nil)
+	a.ctx = reading
+	done = !a.mayInterrupt(interrupt) && read() == nil
+	a.ctx = whole
+	return done, a.slot.Acquire(whole)
+}
+
+// readEarly gives the flow the rows that are dated ahead, if that is due. After a failure, queries go on reading their blocks.
+func (a *advance) readEarly() error {
+	if a.flow.HasEarlyRows() || !a.limits.WantsEarlyRows(&a.pace, a.views, time.Now()) {
+		return nil
+	}
+	if parts := a.flow.EarlyParts(); a.Batch(parts) < len(parts) || len(parts) > policy.MaxEarlyBlocks {
+		return nil
+	}
+	_, err := a.ifQuick(a.flow.ReadEarly)
+	if !a.flow.HasEarlyRows() {
+		a.limits.EarlyRowsFailed(&a.pace, time.Now())
+	}
+	return err
+}
+
+// readEdges reads the rows where panels' next windows start. After a failure, queries read the blocks themselves.
+func (a *advance) readEdges() error {
+	at := a.moment()
+	if !a.pace.WantsEdges(at) {
+		return nil
+	}
+	defer func() { a.limits.EdgesRead(&a.pace, time.Since(at.Now), time.Now()) }()
+	for _, edge := range a.policy.Edges(a.views, a.site(), &a.pace, a) {
+		if time.Since(at.Now) >= policy.EdgeTurn {
+			break
+		}
+		if _, closed := a.flow.FlowBytes(); !a.maintainer.room(a.pace.Rate(), at).FitsEdge(edge, a.flow.RowsIn, closed) {
 			continue
 		}
-		after := &a.after[at]
-		if after.Generation != to.Generation {
-			return fmt.Errorf("%w: shard %d was loaded again", errLostTrack, to.Shard)
+		var views []state.ViewID
+		for _, i := range edge.Views {
+			views = append(views, a.demands[i].id)
 		}
-		if droppedBetween(after, to) {
-			return fmt.Errorf("%w: the dataset was dropped", errLostTrack)
+		done, err := a.ifQuick(func() error {
+			segments, err := a.flow.ReadEdge(edge.Times, views)
+			a.counts.Add(tally.EdgeRead, segments)
+			return err
+		})
+		if !done || err != nil {
+			return err
 		}
-		for _, c := range between(changes[to.Shard], after.Position, to.Position) {
-			if c.block != nil {
-				a.blocks = append(a.blocks, scan.Part{Snapshot: after, Block: c.block, Within: sql.AllTime})
-			} else {
-				a.deletes[i] = append(a.deletes[i], *c.delete)
-			}
-		}
-		after.Deletes = append(slices.Clip(after.Deletes), a.deletes[i]...)
 	}
 	return nil
 }
 
-// join takes all of a shard's blocks for new, unless there are no panes or segments yet.
-func (a *advance) join(s *scan.Snapshot) error {
-	if a.from == nil {
-		return nil
-	}
-	var rows int64
-	for _, b := range s.Blocks {
-		rows += int64(b.Rows)
-		a.blocks = append(a.blocks, scan.Part{Snapshot: s, Block: b, Within: sql.AllTime})
-	}
-	if rows > maxJoinSteps*a.sizes.stepRows {
-		return fmt.Errorf("%w: shard %d joined with %d rows", errLostTrack, s.Shard, rows)
-	}
-	return nil
+// FirstCovered implements policy.PaneFinder.
+func (a *advance) FirstCovered(view int, window sql.Range) int64 {
+	return a.draft.FirstCovered(a.demands[view].id, window)
 }
 
-// openViews gives the next state just the active views, less the panes that they have no more use for.
-func (a *advance) openViews(deleted bool) {
-	previous, floor := a.next.views, floorOf(a.new.snapshots)
-	same := len(previous) == len(a.demands) && !slices.ContainsFunc(a.demands, func(d demand) bool { return previous[d.view] == nil })
-	if same && !deleted && floor == floorOf(a.old.snapshots) && time.Since(a.opened) < a.sizes.tidyEvery {
-		return
-	}
-	a.opened = time.Now()
-	maps.DeleteFunc(a.deleteFields, func(_ string, last time.Time) bool { return time.Since(last) > deleteFieldLife })
-	a.new.setFields(slices.AppendSeq(fieldsOf(a.demands), maps.Keys(a.deleteFields)))
-	a.next.views = make(map[*view]*contents, len(a.demands))
-	for _, d := range a.demands {
-		c := previous[d.view]
-		if c == nil {
-			c = a.set.newContents(a.new, d.plan)
-		}
-		a.next.views[d.view] = c
-		// Someone else's window may be a little behind this one.
-		x, past := d.extentIn(a.new), pastOf(d.window, d.plan.Now)
-		keepFrom := max(d.window.Min, 0) - 10*value.Second - max(past.Max-past.Min, 0)/64
-		useless := func(p *pane) bool { return p.times.Min < floor || p.times.Max < keepFrom || p.times.Min > x.Max }
-		if slices.ContainsFunc(c.panes, useless) {
-			c = a.edit(d.view)
-			c.panes = slices.DeleteFunc(c.panes, useless)
-		}
-	}
-}
-
-// newContents returns nil if the flow lacks one of the plan's fields.
-func (set *viewSet) newContents(e *epoch, plan *sql.Plan) *contents {
-	needs, has := e.needOf(appendStored(nil, plan.Fields))
-	if !has {
-		return nil
-	}
-	return &contents{shared: set.manager.cfg.Scanner.Share(set.dataset, plan), needs: needs}
-}
-
-// listDeletes returns nil if there are no new ones.
-func (a *advance) listDeletes() (all *deletion, err error) {
-	for i, deletes := range a.deletes {
-		for _, d := range deletes {
-			c, err := a.cfg.Scanner.Condition(a.set.dataset.Tenant, d)
-			if err != nil {
-				return nil, err
-			}
-			if all == nil {
-				all = &deletion{shards: map[*sql.Condition][]logtypes.Shard{}, times: sql.NoTime}
-			}
-			all.shards[c] = append(all.shards[c], a.new.snapshots[i].Shard)
-			all.fields, all.times = appendStored(all.fields, c.Fields), hull(all.times, c.Range)
-			if a.firstOfAll(i, d) {
-				all.everywhere = append(all.everywhere, c)
-			}
-			for _, name := range appendStored(nil, c.Fields) {
-				if _, known := a.deleteFields[name]; known || len(a.deleteFields) < maxDeleteFields && !slices.ContainsFunc(c.Fields, readsEveryString) {
-					a.deleteFields[name] = time.Now()
-				}
-			}
-			all.readsAll = all.readsAll || slices.ContainsFunc(c.Fields, readsEveryString)
-		}
-	}
-	return all, nil
-}
-
-// noteDeletes marks all panes as stale if there are new deletes, and returns their repair.
-func (a *advance) noteDeletes(d *deletion) (*repair, error) {
-	if d == nil {
-		return nil, nil
-	}
-	inFlow, err := a.hide(d)
-	if err != nil {
-		return nil, err
-	}
-	if inFlow != nil {
-		inFlow.everywhere = d.everywhere
-	}
-	a.new.deletes++
-	r := &repair{repairFront: repairFront{deletes: a.new.deletes, inFlow: inFlow}, base: a.old, after: a.after, times: d.times, everywhere: d.everywhere}
-	a.next.repairs = append(slices.Clip(a.next.repairs), r.repairFront)
-	return r, nil
-}
-
-// firstOfAll reports whether every shard that had blocks has just had the same delete,
-// and that of new snapshot i is the first of them.
-func (a *advance) firstOfAll(i int, d shard.Predicate) bool {
-	same := func(other shard.Predicate) bool {
-		return other.Where == d.Where && reflect.DeepEqual(other.Meaning, d.Meaning)
-	}
-	for j := range a.new.snapshots {
-		at, has := a.old.indexOf(a.new.snapshots[j].Shard), slices.ContainsFunc(a.deletes[j], same)
-		if has && j < i || !has && at >= 0 && len(a.old.snapshots[at].Blocks) > 0 {
-			return false
-		}
-	}
-	return true
-}
-
-// dropSlowView drops a view that alone made an advance slow, since every query of the
-// dataset has more to scan meanwhile.
-func (a *advance) dropSlowView(took time.Duration) {
-	const slow = 5 * time.Second
-	for v, spent := range a.spent {
-		if spent > slow && spent > took/2 && a.job.CPU.Used() > slow/2 && len(a.demands) > 1 {
-			a.failed[v] = true
-		}
-	}
+// LacksRows implements policy.PaneFinder.
+func (a *advance) LacksRows(view int, times sql.Range) bool {
+	_, gaps := a.draft.Kept(a.demands[view].id, times)
+	return len(gaps) > 0
 }

@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/query/views/policy"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
@@ -26,17 +27,11 @@ type tenantLane struct {
 
 func (b *builder) tenantLane() tenantLane { return tenantLane{b.mt.set.dataset.Tenant, b.lane} }
 
-// buildTurn is how long a step keeps its place.
-const buildTurn = time.Second
-
-// turnDelay is how much longer a build waits than one of the turn before.
-const turnDelay = 10 * time.Second
-
 // enter reports whether a step may start now. If not, the builder is woken when it should ask again.
-func (q *buildQueue) enter(b *builder, turn int) bool {
+func (q *buildQueue) enter(b *builder, turn policy.Turn) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	due := time.Now().Add(time.Duration(turn) * turnDelay)
+	due := time.Now().Add(time.Duration(turn) * policy.TurnDelay)
 	if earlier, queued := q.waiting[b]; queued && earlier.Before(due) {
 		due = earlier
 	}
@@ -68,7 +63,7 @@ func (q *buildQueue) run(b *builder, step func() error) error {
 		}
 		q.wakeAll()
 	}
-	turn := time.AfterFunc(buildTurn, func() { change(1, 1) })
+	turn := time.AfterFunc(policy.BuildTurn, func() { change(1, 1) })
 	defer func() {
 		if turn.Stop() {
 			change(1, 0)

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/query/views/policy"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/sql"
 )
@@ -12,12 +13,12 @@ import (
 
 // Maintained reports whether a plan has a view of a shard here, and whether its query has come more than once.
 func (m *Manager) Maintained(id shard.DatasetID, s logtypes.Shard, plan *sql.Plan) (maintained, repeated bool) {
-	if !canHaveView(plan) {
+	if !policy.CanHaveView(plan) {
 		return false, false
 	}
 	m.withMaintainer(id, s, func(mt *maintainer) {
-		if v := mt.set.find(plan); v != nil && v.active {
-			maintained, repeated = true, v.period != 0
+		if v := mt.set.find(plan); v != nil && v.Active {
+			maintained, repeated = true, v.Period != 0
 		}
 	})
 	return maintained, repeated
@@ -27,7 +28,7 @@ func (m *Manager) Maintained(id shard.DatasetID, s logtypes.Shard, plan *sql.Pla
 // it has come here since, it has no view until the shards' queries start coming here.
 func (m *Manager) StandBy(id shard.DatasetID, shards []logtypes.Shard, plan *sql.Plan, seen time.Time) {
 	m.withViews(id, shards, plan, seen, func(set *viewSet, v *view) {
-		if !v.seen.After(seen) {
+		if !v.Seen.After(seen) {
 			set.standBy(v)
 		}
 	})
@@ -48,24 +49,24 @@ func (set *viewSet) standBy(v *view) {
 func (m *Manager) Warm(id shard.DatasetID, shards []logtypes.Shard, plan *sql.Plan, seen time.Time, paced bool) (warm bool) {
 	warm, now := true, time.Now()
 	m.withViews(id, shards, plan, seen, func(set *viewSet, v *view) {
-		v.slide(now)
+		v.Slide(now)
 		set.activate(v, now)
 		if paced {
 			set.warmed = now
 		}
-		warm = warm && !(v.active && v.cold)
+		warm = warm && !(v.Active && v.Cold)
 	})
 	return warm
 }
 
 // isOnlyWarming reports whether no query waits for the set's builds. It needs set.mu.
 func (set *viewSet) isOnlyWarming(now time.Time) bool {
-	return now.Sub(set.warmed) < time.Second && set.asked.Before(now.Add(-time.Second))
+	return now.Sub(set.warmed) < policy.WarmingLasts && now.Sub(set.asked) > policy.WarmingLasts
 }
 
 // withViews calls f with the plan's view in each group of the shards, if there is room for it.
 func (m *Manager) withViews(id shard.DatasetID, shards []logtypes.Shard, plan *sql.Plan, seen time.Time, f func(*viewSet, *view)) {
-	if !canHaveView(plan) {
+	if !policy.CanHaveView(plan) {
 		return
 	}
 	for key, group := range m.groupsOf(id, shards) {
@@ -75,12 +76,14 @@ func (m *Manager) withViews(id shard.DatasetID, shards []logtypes.Shard, plan *s
 				set.follows(group, time.Now())
 			}
 			v := set.find(plan)
-			if v == nil || v.seen.Before(seen) {
-				v, _ = set.remember(plan, seen)
+			if v == nil || v.Seen.Before(seen) {
+				at := m.moment()
+				at.Now = seen
+				v, _ = set.remember(plan, at)
 				if v == nil {
 					return
 				}
-				v.period, v.stride = 0, 0 // This was no run, and says nothing of their pace.
+				v.Period, v.Stride = 0, 0 // This was no run, and says nothing of their pace.
 			}
 			if v.plan != nil || set.setPlan(v, plan) {
 				f(set, v)

@@ -3,7 +3,7 @@ package views
 import (
 	"context"
 	"errors"
-	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -15,125 +15,92 @@ import (
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/query/scan"
-	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/query/views/policy"
+	"github.com/lanternwatch/shardlog/internal/query/views/saved"
+	"github.com/lanternwatch/shardlog/internal/query/views/state"
+	"github.com/lanternwatch/shardlog/internal/query/views/tally"
 )
-
-const (
-	// keepOldStates is how long a state stays readable after the next epoch, for
-	// statements that hold snapshots. At most maxStates are kept.
-	keepOldStates = 3 * time.Second
-	maxStates     = 12
-	// A set that has not advanced for maxLag, or has maxChanges to take in, starts afresh.
-	// That also bounds how long it keeps deleted rows while steps fail.
-	maxLag     = 2 * time.Minute
-	maxChanges = 1 << 17
-	// retryAfter is the pause after a step has failed.
-	retryAfter = 500 * time.Millisecond
-	// A maintainer rests briefly after so many steps. That costs real work next to nothing, and
-	// keeps steps that do nothing from taking a whole processor, whoever keeps asking for them.
-	stepsPerRest, briefRest = 16, time.Millisecond
-	// resetPause doubles with each reset in a row, and is how long a set then goes without views.
-	resetPause = 10 * time.Millisecond
-	// repairTurn is how long repairs go on before further deletes are taken in, so
-	// that a steady stream of deletes does not leave every pane stale all the time.
-	repairTurn = 250 * time.Millisecond
-	// interruptEvery keeps a stream of deletes from interrupting every build.
-	interruptEvery = 5 * time.Second
-	// contendedTidying is how much less often views are tidied while processors are short. Nobody waits for that.
-	contendedTidying = 8
-)
-
-// errLostTrack means that a set cannot follow the log from its epoch.
-var errLostTrack = errors.New("the views have lost track of the log")
 
 var errInterrupted = errors.New("the step has made way for a delete")
 
-// A maintainer is the goroutine that changes a set's views, and what it has published.
+// A maintainer is the goroutine that changes a set's state, and what it has published.
 type maintainer struct {
 	*Manager
 	set    *viewSet
 	woken  chan struct{}
 	cancel context.CancelFunc
-	effort effort
-	phase  phase
 	began  time.Time
+	work   setWork
 	// builders run beside it.
 	builders [lanes]builder
+	// rowBytes is what the flow's closed segments are charged for.
+	rowBytes atomic.Int64
 
-	// These need set.mu.
+	published
+	private
+}
+
+// published is the part of a maintainer that needs set.mu.
+type published struct {
+	// active has the views that are maintained, oldest first, and byID has the same.
 	active []*view
-	// changes has every data record and delete of each shard since the oldest of states.
-	changes map[logtypes.Shard][]change
-	// recorded is the position of each shard's last change.
+	byID   map[state.ViewID]*view
+	// changes has every new block and delete of each shard since the oldest of states. recorded is the position of each shard's last.
+	changes  map[logtypes.Shard][]state.Change
 	recorded map[logtypes.Shard]logtypes.Position
 	// states ends with the current one. The slice is never changed in place.
-	states   []*state
+	states   []*state.State
 	replaced []time.Time // when each but the last was
 	watches  []*watch    // of the queries that wait
 	// urgent asks for an advance at once. backlog is what the next would take in.
 	urgent  bool
-	backlog backlog
+	backlog policy.Backlog
 	// failing is set from a failed step until the next that succeeds. Nobody waits meanwhile.
 	failing, ended bool
-	bytes          int64        // as charged
-	rowBytes       atomic.Int64 // likewise, for the closed segments
+	bytes          int64 // as charged
 	// interrupt, if set, cancels the step under way, which can be done again. interrupted is when one last was.
 	interrupt   context.CancelCauseFunc
 	interrupted time.Time
 
 	// stepping is set during its step, and landed has the builds that have been published since that began.
 	stepping bool
-	landed   []*landing
-	// advancing and takingDeletes say more of that step. advanceHeld is set while an advance waits for a careful builder.
-	advancing, takingDeletes, advanceHeld bool
-	advanceBegan                          time.Time
-	lastAdvanceTook                       time.Duration
-	widening                              widening
+	landed   []*state.Build
+	// advancing, takingDeletes and widens say more of that step. advanceHeld is set while an advance waits for a careful builder.
+	advancing, takingDeletes, widens, advanceHeld bool
+	advanceBegan                                  time.Time
+	lastAdvanceTook                               time.Duration
+	widening                                      policy.Widening
 	// announced has blocks whose rows are to be fetched ahead. stopFetching is nil unless that is under way.
 	announced    []scan.Part
 	stopFetching context.CancelFunc
 	// remnants are for the slices that have yet to be saved.
-	remnants     map[remnantKey]*remnant
-	remnantBytes int64
-
-	// The rest is the goroutine's own.
-	holds       map[*epoch]func() // release their snapshots
-	repairs     []*repair
-	conversions map[*view]*conversion
-	untidy      []*view
-	pace        pace
-	lexicons    map[string]*block.Lexicon // by field
-	// alertsFrom is the time from which the flow keeps rows, and foldPutOff says that the last advance closed no segment.
-	alertsFrom int64
-	foldPutOff bool
-	// backfillGeneration is the one whose fields all of the kept rows should have, or zero at first.
-	backfillGeneration int
-	// crowdedUntil is in the future if there has lately been no room for all of the rows.
-	crowdedUntil time.Time
-	// laggingRows counts those of batches that were late as a whole, since all views last caught up.
-	laggingRows int
-	// deleteFields has when a delete last read each.
-	deleteFields                                              map[string]time.Time
-	advanced, opened, tidied, earlyDue, edgesDue, backfillDue time.Time
+	remnants saved.Remnants
 }
 
-// backlog is what has come since the epoch, and how many blocks of it queries have scanned.
-type backlog struct {
-	rows, blocksScanned int64
-	deletes             bool
+// private is the part of a maintainer that only its own goroutine uses.
+type private struct {
+	pace policy.Pace
+	// holds release the snapshots of each epoch.
+	holds    map[*state.Epoch]func()
+	lexicons map[string]*block.Lexicon // by field
+	// searchRows has the size of each repair's next search, by its ID.
+	searchRows  map[uint64]int64
+	conversions map[state.ViewID]conversion
+	untidy      []state.ViewID
 }
 
 func newMaintainer(set *viewSet) *maintainer {
-	mt := &maintainer{
-		Manager: set.manager, set: set, woken: make(chan struct{}, 1),
-		changes: map[logtypes.Shard][]change{}, recorded: map[logtypes.Shard]logtypes.Position{},
-		lexicons: map[string]*block.Lexicon{},
-		holds:    map[*epoch]func(){}, conversions: map[*view]*conversion{}, deleteFields: map[string]time.Time{},
-		phase: newPhase(), began: time.Now(), remnants: map[remnantKey]*remnant{},
-		advanced: time.Now(), tidied: time.Now(), cancel: func() {},
+	m, now := set.manager, time.Now()
+	mt := &maintainer{Manager: m, set: set, woken: make(chan struct{}, 1), cancel: func() {}, began: now}
+	mt.published = published{
+		byID: map[state.ViewID]*view{}, changes: map[logtypes.Shard][]state.Change{}, recorded: map[logtypes.Shard]logtypes.Position{},
+	}
+	mt.private = private{
+		pace: m.limits.NewPace(rand.Float64(), now), holds: map[*state.Epoch]func(){}, lexicons: map[string]*block.Lexicon{},
+		searchRows: map[uint64]int64{}, conversions: map[state.ViewID]conversion{},
 	}
 	for lane := range mt.builders {
-		mt.builders[lane] = builder{mt: mt, lane: lane, woken: make(chan struct{}, 1), blocksAtOnce: mt.sizes.stepBlocks, sweepCost: 1}
+		mt.builders[lane] = builder{mt: mt, lane: lane, woken: make(chan struct{}, 1), pace: m.limits.NewBuildPace()}
 	}
 	return mt
 }
@@ -153,7 +120,7 @@ func (mt *maintainer) wakeBuilders() {
 	}
 }
 
-// hasten asks for an advance at once. It needs set.mu, as do the next four.
+// hasten asks for an advance at once. It needs set.mu, as do the next five.
 func (mt *maintainer) hasten() {
 	mt.urgent = true
 	mt.wake()
@@ -162,7 +129,7 @@ func (mt *maintainer) hasten() {
 // end takes the maintainer from its set, which must have no active view.
 func (mt *maintainer) end() {
 	mt.ended, mt.set.maintainer, mt.states = true, nil, nil
-	mt.dropRemnants(func(*remnant) bool { return true })
+	mt.remnants = saved.Remnants{}
 	mt.recharge()
 	mt.cancel()
 	mt.wake()
@@ -173,49 +140,46 @@ func (mt *maintainer) end() {
 func (mt *maintainer) recharge() {
 	var bytes, kept int64
 	if s := mt.current(); s != nil {
-		bytes, kept = s.size()
+		bytes, kept = s.FlowBytes()
 	}
 	for _, v := range mt.active {
 		bytes += v.spreaderBytes + v.bytes
 	}
-	bytes += mt.remnantBytes
+	bytes += mt.remnants.Bytes()
 	mt.usage.keepRows(mt.rowBytes.Swap(kept), kept)
 	mt.charge(mt.set.dataset.Tenant, bytes-mt.bytes)
 	mt.bytes = bytes
 }
 
-func (mt *maintainer) current() *state {
+func (mt *maintainer) current() *state.State {
 	if len(mt.states) == 0 {
 		return nil
 	}
 	return mt.states[len(mt.states)-1]
 }
 
-func (mt *maintainer) record(s logtypes.Shard, c change) {
-	// A position that comes again means that replay has started again from a checkpoint.
-	if c.position <= mt.recorded[s] || len(mt.changes[s]) >= maxChanges {
-		mt.counts.add(Reset, 1)
+func (mt *maintainer) record(s logtypes.Shard, c state.Change) {
+	// A position that comes again means that replay has started again from a checkpoint, or that one record has made two changes.
+	if c.Position <= mt.recorded[s] || len(mt.changes[s]) >= policy.MaxChanges {
+		mt.counts.Add(tally.Reset, 1)
 		mt.set.dropAll()
 		return
 	}
-	mt.changes[s], mt.recorded[s] = append(mt.changes[s], c), c.position
-	if c.block != nil {
-		mt.backlog.rows += int64(c.block.Rows)
+	mt.changes[s], mt.recorded[s] = append(mt.changes[s], c), c.Position
+	if c.Block != nil {
+		mt.backlog.Rows += int64(c.Block.Rows)
 	} else {
-		mt.backlog.deletes = true
+		mt.backlog.Deletes = true
 		mt.dropAnnounced()
 		mt.makeWay()
 	}
-	if mt.backlogDue() {
-		mt.wake()
-	}
+	mt.wakeIfDue()
 }
 
-// backlogDue reports whether an advance is worth its fixed cost, which queries have then spent on scanning the backlog.
-func (mt *maintainer) backlogDue() bool {
-	const viewsPerBlock, fixedBlocks = 128, 12
-	b := mt.backlog
-	return b.deletes || b.rows >= mt.sizes.advanceRows || b.blocksScanned >= int64(len(mt.active)/viewsPerBlock+fixedBlocks)
+func (mt *maintainer) wakeIfDue() {
+	if mt.limits.IsDue(mt.backlog, len(mt.active)) {
+		mt.wake()
+	}
 }
 
 // makeWay interrupts a long step for an advance that all of the set's queries are waiting for. It needs set.mu.
@@ -225,7 +189,7 @@ func (mt *maintainer) makeWay() {
 			s.cancelStep(errInterrupted)
 		}
 	}
-	if mt.interrupt != nil && time.Since(mt.interrupted) > interruptEvery {
+	if mt.interrupt != nil && time.Since(mt.interrupted) > policy.InterruptEvery {
 		mt.interrupted = time.Now()
 		mt.interrupt(errInterrupted)
 	}
@@ -250,19 +214,19 @@ func (mt *maintainer) run(ctx context.Context) {
 		if mt.beginFetching() {
 			building.Go(func() { mt.fetchAnnounced(ctx) })
 		}
-		s, work := mt.next(time.Now())
-		pause, woken := mt.sizes.advanceEvery/4, mt.woken
+		s, work := mt.next()
+		pause, woken := mt.limits.Idle(), mt.woken
 		if s == nil {
 			return
 		} else if work != nil {
 			succeeded := mt.do(ctx, s, work)
 			steps++
-			if succeeded && steps%stepsPerRest != 0 {
+			if succeeded && steps%policy.StepsPerRest != 0 {
 				continue
 			}
-			pause, woken = retryAfter, nil
+			pause, woken = policy.RetryAfter, nil
 			if succeeded {
-				pause = briefRest
+				pause = policy.BriefRest
 			}
 		}
 		timer.Reset(pause)
@@ -285,8 +249,9 @@ func (mt *maintainer) close() {
 	}
 }
 
-// next picks the most pressing step, if any is due. It returns nil once there is nothing to maintain.
-func (mt *maintainer) next(now time.Time) (*step, func(*step) error) {
+// next picks the step that the policy orders, if any. It returns nil once there is nothing to maintain.
+func (mt *maintainer) next() (s *step, work func() error) {
+	at := mt.moment()
 	mt.set.mu.Lock()
 	defer mt.set.mu.Unlock()
 	if !mt.ended && len(mt.active) == 0 {
@@ -295,65 +260,69 @@ func (mt *maintainer) next(now time.Time) (*step, func(*step) error) {
 	if mt.ended {
 		return nil, nil
 	}
-	mt.dropOldStates(now)
+	mt.dropOldStates(at.Now)
 	mt.interrupt = nil
-	s := &step{maintainer: mt, from: mt.current(), shards: mt.set.shards}
-	work := s.choose(now)
-	if work != nil {
-		mt.stepping = true
-		s.demands = mt.demands(now)
+	s = &step{maintainer: mt, from: mt.current(), shards: mt.set.shards}
+	order := policy.Step{Kind: policy.Advance}
+	if s.from != nil {
+		order = mt.policy.NextStep(mt.status(at), &mt.pace, at)
 	}
+	guarded := mt.isGuarded()
+	mt.advanceHeld = guarded && (order.AdvanceHeld || order.Kind == policy.Advance)
+	switch {
+	case order.Kind == policy.Advance && !guarded:
+		mt.advancing, mt.advanceBegan, mt.takingDeletes, mt.urgent, mt.backlog = true, at.Now, mt.backlog.Deletes, false, policy.Backlog{}
+		work = func() error { return s.advance(order) }
+	case order.Kind == policy.Repair && s.from.IsRepairing():
+		work = s.repair
+	case order.Kind == policy.Tidy:
+		work = s.tidy
+	default:
+		return s, nil
+	}
+	mt.stepping, s.demands = true, mt.demands(at.Now)
 	return s, work
 }
 
-func (s *step) choose(now time.Time) func(*step) error {
-	mt := s.maintainer
-	since := now.Sub(mt.advanced)
-	repairing := len(mt.repairs) > 0
-	due := mt.urgent || mt.current() == nil || mt.backlogDue() || since >= mt.sizes.advanceEvery
-	// A careful builder's step must end in the epoch that it began in.
-	guarded := false
+// isGuarded reports whether a careful builder's step is under way. It needs set.mu, as do the next two.
+func (mt *maintainer) isGuarded() (guarded bool) {
 	for i := range mt.builders {
 		guarded = guarded || mt.builders[i].step != nil && mt.builders[i].step.careful
 	}
-	due = due && (!repairing || since >= repairTurn)
-	mt.advanceHeld = due && guarded
-	if due && !guarded {
-		mt.advanceBegan = now
-		mt.advancing, mt.takingDeletes, mt.urgent, mt.backlog = true, mt.backlog.deletes, false, backlog{}
-		return func(s *step) error { return s.advance(sql.NoTime) }
+	return guarded
+}
+
+func (mt *maintainer) status(at policy.Moment) policy.Status {
+	s := mt.current()
+	return policy.Status{
+		Urgent: mt.urgent || mt.limits.IsDue(mt.backlog, len(mt.active)), Guarded: mt.isGuarded(),
+		Repairing: s.IsRepairing(), Tidying: len(mt.untidy) > 0, Backfills: int(mt.backfills.Load()), BuildsWait: mt.builds.isBusy,
+		Flow: s.DescribeFlow, Gaps: s.GapsInFlow, Room: func() policy.Room { return mt.room(mt.pace.Rate(), at) },
 	}
-	if repairing {
-		return (*step).repair
-	}
-	tidyEvery := mt.sizes.tidyEvery
-	if mt.cfg.Contended() {
-		tidyEvery *= contendedTidying
-	}
-	if mt.rush.holds(mt.phase, now) && now.Sub(mt.tidied) < 2*tidyEvery {
-		return nil
-	}
-	if len(mt.untidy) == 0 && now.Sub(mt.tidied) >= tidyEvery {
-		mt.untidy, mt.tidied = slices.Clone(mt.active), now
-	}
-	if len(mt.untidy) > 0 {
-		return (*step).tidy
-	}
-	if guarded || mt.builds.isBusy() { // Queries are waiting for builds, and nobody for a backfill.
-		return nil
-	}
-	if lacked := s.lackedRows(now); !lacked.Empty() {
-		mt.advancing, mt.advanceBegan, mt.backlog = true, now, backlog{}
-		return func(s *step) error {
-			s.mayInterrupt()
-			return s.advance(lacked)
+}
+
+// demands returns those for the maintainer's next step. It leaves out the new views whose fields may not join the flow yet.
+func (mt *maintainer) demands(now time.Time) []demand {
+	demands, mayWiden := make([]demand, 0, len(mt.active)), mt.widening.IsDue(now)
+	for _, v := range mt.active {
+		if v.Cold && lacksFields(mt.current(), v) {
+			if !mayWiden {
+				continue
+			}
+			mt.widens = mt.advancing
 		}
+		demands = append(demands, v.demand(now))
 	}
-	return nil
+	return demands
+}
+
+// lacksFields reports whether a state, which may be nil, can't have a view before its flow has gained a field. It needs set.mu.
+func lacksFields(s *state.State, v *view) bool {
+	return s != nil && !s.Has(v.id) && !s.HasFieldsOf(v.plan)
 }
 
 // do runs a step, and reports whether it succeeded. One that fails changes nothing.
-func (mt *maintainer) do(ctx context.Context, s *step, work func(*step) error) bool {
+func (mt *maintainer) do(ctx context.Context, s *step, work func() error) bool {
 	stepping, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	s.cancelStep = cancel
@@ -365,7 +334,7 @@ func (mt *maintainer) do(ctx context.Context, s *step, work func(*step) error) b
 	case context.Cause(stepping) == errInterrupted:
 		err = nil
 	case ctx.Err() == nil:
-		mt.fail(err, time.Since(mt.advanced) > maxLag)
+		mt.fail(err, mt.pace.HasStalled(time.Now()))
 	}
 	mt.endStep(s)
 	mt.releaseUnused()
@@ -373,143 +342,20 @@ func (mt *maintainer) do(ctx context.Context, s *step, work func(*step) error) b
 	return err == nil
 }
 
-// attempt does the work of a step that has begun, and finishes it.
-func (s *step) attempt(work func(*step) error) error {
-	defer s.finish()
-	return guard.Run(func() error {
-		err := work(s)
-		if err != nil || !s.cfg.Hurry {
-			return err
-		}
-		if broken := s.checkInvariants(); broken != nil {
-			panic(broken)
-		}
-		return nil
-	})
-}
-
 func (mt *maintainer) endStep(s *step) {
 	mt.set.mu.Lock()
 	defer mt.set.mu.Unlock()
-	if mt.advancing && s.from != nil && !mt.widening.underWay {
-		mt.lastAdvanceTook = time.Since(mt.advanceBegan)
+	now := time.Now()
+	if mt.advancing && s.from != nil && !mt.widens {
+		mt.lastAdvanceTook = now.Sub(mt.advanceBegan)
 	}
-	mt.widening.end(s, time.Now())
-	mt.stepping, mt.landed, mt.advancing, mt.takingDeletes = false, nil, false, false
+	if s.from != nil && s.draft.Generation() != s.from.Generation() {
+		mt.limits.Widened(&mt.widening, s.job.CPU.Used(), now)
+		time.AfterFunc(mt.widening.Due.Sub(now), mt.wakeBuilders)
+	}
+	mt.stepping, mt.landed, mt.advancing, mt.takingDeletes, mt.widens = false, nil, false, false, false
 	if slices.ContainsFunc(mt.active, (*view).awaitsBuild) {
 		mt.wakeBuilders()
-	}
-}
-
-// mayInterrupt lets a delete cancel the step.
-func (s *step) mayInterrupt() {
-	s.set.mu.Lock()
-	defer s.set.mu.Unlock()
-	s.interrupt = s.cancelStep
-}
-
-func (mt *maintainer) publish(s *step) {
-	sizes := make(map[*view]int64, len(s.changed))
-	for v := range s.changed {
-		if c := s.next.views[v]; c != nil {
-			sizes[v] = c.size()
-		}
-	}
-	mt.set.mu.Lock()
-	defer mt.set.mu.Unlock()
-	if mt.ended {
-		return
-	}
-	for v, bytes := range sizes {
-		v.bytes = bytes
-	}
-	for _, made := range mt.landed {
-		for _, v := range made.applyTo(s.next, mt.set) {
-			v.buildsWanted++
-		}
-	}
-	mt.stepping, mt.failing = false, false
-	mt.chargeUpkeep(s.effort.begun.own.Load())
-	if s.wasSlowAdvance() {
-		mt.shedCrowd(true, time.Now())
-	}
-	maps.DeleteFunc(s.next.views, func(v *view, _ *contents) bool { return !v.active })
-	states := slices.Clone(mt.states)
-	if s.from != nil && s.from.epoch == s.next.epoch {
-		states[len(states)-1] = s.next
-	} else {
-		states = append(states, s.next)
-		if s.from != nil {
-			mt.replaced = append(mt.replaced, time.Now())
-		}
-		mt.dropRemnants(func(r *remnant) bool { return r.deletes != s.next.deletes || time.Since(r.made) > remnantLife })
-	}
-	mt.states = states
-	mt.dropOldStates(time.Now())
-	mt.conclude(s)
-}
-
-// conclude tells the views and their queries what has come of a step whose panes are in the current state. It needs set.mu.
-func (mt *maintainer) conclude(s *step) {
-	for v, done := range s.built {
-		v.buildsDone, v.cold = max(v.buildsDone, done), false
-	}
-	for _, v := range s.lacking {
-		v.buildsWanted++
-	}
-	for v := range s.failed {
-		if v.active && v.interest.abandoned() {
-			// It is not banned, since its query may only have been beaten by a hedge.
-			mt.counts.add(Failed, 1)
-			mt.set.deactivate(v)
-			mt.hasten()
-		}
-		mt.set.ban(v, Failed)
-		delete(mt.current().views, v)
-	}
-	mt.recharge()
-	mt.announce()
-}
-
-// dropOldStates needs set.mu.
-func (mt *maintainer) dropOldStates(now time.Time) {
-	old := 0
-	for old < len(mt.replaced) && (now.Sub(mt.replaced[old]) > keepOldStates || len(mt.states)-old > maxStates) {
-		old++
-	}
-	if old == 0 {
-		return
-	}
-	mt.states, mt.replaced = slices.Clone(mt.states[old:]), mt.replaced[old:]
-	for s, changes := range mt.changes {
-		// A shard that no state has yet will be read from a snapshot that is still to be taken.
-		from := mt.recorded[s]
-		for _, state := range slices.Backward(mt.states) {
-			if i := state.indexOf(s); i >= 0 {
-				from = state.snapshots[i].Position
-			}
-		}
-		mt.changes[s] = slices.Clone(between(changes, from, mt.recorded[s]))
-	}
-}
-
-// releaseUnused lets the blocks be collected that only earlier epochs had. A query that
-// is still reading one then finds a block missing at worst, and scans instead.
-func (mt *maintainer) releaseUnused() {
-	mt.set.mu.Lock()
-	states := slices.Clip(mt.states)
-	for i := range mt.builders {
-		if s := mt.builders[i].step; s != nil {
-			states = append(states, s.from)
-		}
-	}
-	mt.set.mu.Unlock()
-	for e, release := range mt.holds {
-		if !slices.ContainsFunc(states, func(s *state) bool { return s.epoch == e }) &&
-			!slices.ContainsFunc(mt.repairs, func(r *repair) bool { return r.base == e }) {
-			release()
-			delete(mt.holds, e)
-		}
 	}
 }
 
@@ -520,7 +366,7 @@ func (mt *maintainer) fail(err error, stalled bool) {
 		mt.logger.Error("maintaining views panicked", "panic", bug.Value, "stack", string(bug.Stack))
 	}
 	hopeless := panicked || errors.Is(err, budget.ErrTooLarge) || errors.Is(err, block.ErrTooLarge)
-	lost := errors.Is(err, errLostTrack) || errors.Is(err, blob.ErrNotFound) || stalled
+	lost := errors.Is(err, state.ErrLostTrack) || errors.Is(err, blob.ErrNotFound) || stalled
 
 	mt.set.mu.Lock()
 	defer mt.set.mu.Unlock()
@@ -528,15 +374,42 @@ func (mt *maintainer) fail(err error, stalled bool) {
 	case mt.ended:
 	case hopeless || lost:
 		mt.logger.Warn("a dataset's views were dropped, and will be built again", "dataset", mt.set.dataset, "error", err)
-		mt.counts.add(Reset, 1)
+		mt.counts.Add(tally.Reset, 1)
 		// A block that is too large, or is lost for good, would fail the next try too.
 		for _, v := range mt.active {
-			v.bannedUntil = time.Now().Add(resetPause<<min(mt.set.resets, 13) - resetPause)
+			v.bannedUntil = time.Now().Add(policy.ResetPause(mt.set.resets))
 		}
 		mt.set.resets++
 		mt.set.dropAll()
 	default:
 		mt.failing, mt.urgent = true, true
 		mt.announce()
+	}
+}
+
+// Lag returns how far the advances of the slowest set are past slow.
+func (m *Manager) Lag() (most time.Duration) {
+	m.eachMaintainer(func(mt *maintainer) {
+		if mt.advancing && !mt.widens && len(mt.states) > 0 {
+			most = max(most, policy.Lag(max(time.Since(mt.advanceBegan), mt.lastAdvanceTook)))
+		}
+	})
+	return most
+}
+
+// ShedCrowds is for when a surge makes rules late, or fills the machine. It does not wait for the advances under way, which
+// may take seconds.
+func (m *Manager) ShedCrowds() {
+	m.eachMaintainer(func(mt *maintainer) { mt.review(policy.MachineFull, 0) })
+}
+
+// eachMaintainer calls f under the lock of each set that has one.
+func (m *Manager) eachMaintainer(f func(*maintainer)) {
+	for _, set := range m.allSets() {
+		set.mu.Lock()
+		if set.maintainer != nil {
+			f(set.maintainer)
+		}
+		set.mu.Unlock()
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -17,216 +16,312 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/engine"
 	"github.com/lanternwatch/shardlog/internal/query/scan"
+	"github.com/lanternwatch/shardlog/internal/query/views/meta"
+	"github.com/lanternwatch/shardlog/internal/query/views/policy"
+	"github.com/lanternwatch/shardlog/internal/query/views/saved"
+	"github.com/lanternwatch/shardlog/internal/query/views/state"
 	"github.com/lanternwatch/shardlog/internal/sql"
 )
 
-const (
-	// readTimeout is how long a step waits for a blob or the log. Queries may be waiting for the
-	// step, and must have time left to try for themselves. On a node that is short of processors
-	// they would do no better, and a step that gave up would leave each of them its work.
-	readTimeout, contendedReadTimeout = time.Second, 8 * time.Second
-	// bytesPerRow is a guess at what a row takes in memory while a step works on it.
-	bytesPerRow = 256
-	// longStep is more than the scheduler takes for a short job.
-	longStep = 50 * time.Millisecond
+var (
+	errTooCostly  = errors.New("the view's expressions take too long")
+	errNoCapacity = errors.New("the view's new panes do not fit")
 )
 
-// A step makes a set's next state from its current one. It runs as a job of the
-// dataset's tenant, and so shares the processors as a query does, and memory as upkeep.
+// setWork sums the work of a set's steps, in rows times the views that take them. Both counts only rise.
+type setWork struct{ begun, ended atomic.Int64 }
+
+// A demand is a copy of what a step needs to know of an active view.
+type demand struct {
+	policy.View
+	id       state.ViewID
+	of       *view
+	plan     *sql.Plan
+	spreader scan.Spreader
+	turn     policy.Turn
+	// build is the view's buildsWanted if a build is due, or else zero.
+	build uint64
+}
+
+func (v *view) demand(now time.Time) demand {
+	d := demand{View: v.View, id: v.id, of: v, plan: v.plan, spreader: v.spreader, turn: v.Turn(now)}
+	if v.awaitsBuild() {
+		d.build = v.buildsWanted
+	}
+	return d
+}
+
+// A step makes a draft of a set's next state, as a job of the dataset's tenant. It is the state.Runner and the build.Runner of that draft.
+// A builder's step must leave the maintainer's private part alone.
 type step struct {
 	*maintainer
-	from    *state // nil before the first advance
+	from    *state.State // nil before the first advance
+	draft   *state.Draft
 	shards  []logtypes.Shard
 	demands []demand
-	// builder is nil unless the step is a build. It must then leave the maintainer's own fields alone.
-	builder          *builder
-	careful, warming bool
+	// careful is as in policy.BuildPace.
+	careful bool
 
 	ctx        context.Context
 	cancelStep context.CancelCauseFunc
 	job        *scan.Job
 	slot       *sched.Slot
+	// tasksBegan is when the tasks under way did.
+	tasksBegan time.Time
+	panes      []meta.Pane // scratch
 
-	times []int64 // scratch
-	// flowBytes bounds an open segment, the late rows and the strays, each. Only an advance sets it.
-	flowBytes int64
-
-	next *state
-	// changed has the views whose contents in next are the step's own, and may be changed.
-	changed map[*view]bool
+	// changed lists the views that the finished draft has changed.
+	changed []state.ViewID
 	// built has the views whose builds are done, and lacking those that now need one.
-	built   map[*view]uint64
-	lacking []*view
-	// remnants are those that a sweep has left.
-	remnants map[remnantKey]*remnant
-	// effort takes the place of the maintainer's.
-	effort struct{ begun tally }
+	built    map[state.ViewID]uint64
+	lacking  []state.ViewID
+	remnants []*saved.Remnant
 
-	// rowsRead counts those that it has set out to read from blocks, or as many as its folds take as long as.
-	rowsRead atomic.Int64
-	// grown is the step's part of what is unpublished.
-	grown atomic.Int64
+	// work is the step's part of the set's. rowsRead counts the rows that it has set out to read, and grown its unpublished bytes.
+	work, rowsRead, grown atomic.Int64
 
-	resultsMu sync.Mutex
-	failed    map[*view]bool
-	spent     map[*view]time.Duration
-	work      map[*view]*atomic.Int64 // see costly.go
+	mu       sync.Mutex
+	byID     map[state.ViewID]*demand // made when first needed
+	accounts map[state.ViewID]*viewAccount
+	// logged is set once a view's failure has been.
+	logged bool
+}
+
+// A viewAccount is what one view has cost a step. All but units need the step's lock.
+type viewAccount struct {
+	view   *view // nil if it is no longer active
+	failed bool
+	spent  time.Duration
+	units  atomic.Int64
 }
 
 func (s *step) begin(ctx context.Context) {
-	tenant := s.set.dataset.Tenant
-	s.ctx, s.job = ctx, &scan.Job{
-		Dataset: s.set.dataset, ReadTimeout: readTimeout,
-		CPU: s.cfg.CPU.Begin(admit.Tenant(tenant), admit.Upkeep), Memory: s.cfg.Memory.Open(admit.Tenant(tenant), admit.Upkeep, s.cfg.StepBytes),
-	}
-	if s.cfg.Contended() {
-		s.job.ReadTimeout = contendedReadTimeout
-	}
-	s.slot, s.effort.begun.all = s.job.CPU.Slot(), &s.maintainer.effort.begun
-	s.next = &state{views: map[*view]*contents{}}
-	if s.from != nil {
-		s.next = &state{epoch: s.from.epoch, views: maps.Clone(s.from.views), repairs: s.from.repairs}
-	}
-	s.changed, s.built, s.failed = map[*view]bool{}, map[*view]uint64{}, map[*view]bool{}
-	s.work, s.spent, s.remnants = map[*view]*atomic.Int64{}, map[*view]time.Duration{}, map[remnantKey]*remnant{}
+	s.ctx, s.job = ctx, s.newJob(s.set.dataset, admit.Upkeep, policy.ReadTimeout(s.moment()))
+	s.slot = s.job.CPU.Slot()
+	s.draft = state.NewDraft(s.from, state.Tools{Runner: s, Counts: &s.counts, Share: s.set.share, SmallCubes: s.cfg.Hurry})
+	s.built, s.accounts = map[state.ViewID]uint64{}, map[state.ViewID]*viewAccount{}
+}
+
+// share returns the node's dictionaries for a plan.
+func (set *viewSet) share(plan *sql.Plan) *engine.Shared {
+	return set.manager.cfg.Scanner.Share(set.dataset, plan)
 }
 
 // rankAsLong is for a step that queries wait for. If their windows are large, it takes one of upkeep's own slots from the
 // start. Among short jobs, those of the tenant that has used most get no turn while others keep coming.
 func (s *step) rankAsLong() {
 	s.set.mu.Lock()
-	large := slices.ContainsFunc(s.active, func(v *view) bool { return v.saving >= smallScan })
+	large := slices.ContainsFunc(s.active, func(v *view) bool { return v.Scan >= policy.LargeScan })
 	s.set.mu.Unlock()
 	if large {
-		s.job.CPU.Expect(longStep)
+		s.job.CPU.Expect(policy.LongStep)
 	}
+}
+
+// attempt does the work of a step that has begun, and ends its job. Under Hurry it checks all invariants of the draft.
+func (s *step) attempt(work func() error) error {
+	defer s.finish()
+	return guard.Run(func() error {
+		if err := work(); err != nil {
+			return err
+		}
+		s.changed = s.draft.Finish()
+		if s.cfg.Hurry {
+			if broken := s.draft.Check(); broken != nil {
+				panic(broken)
+			}
+		}
+		return nil
+	})
 }
 
 func (s *step) finish() {
 	s.slot.Release()
 	s.endJob(s.job)
-	s.maintainer.effort.ended.Add(s.effort.begun.own.Load())
+	s.maintainer.work.ended.Add(s.work.Load())
 	s.unpublished.add(s.set.dataset.Tenant, -s.grown.Load())
 }
 
-// edit returns a view's contents in the next state, to be changed.
-func (s *step) edit(v *view) *contents {
-	if !s.changed[v] {
-		s.next.views[v], s.changed[v] = s.next.views[v].clone(), true
-	}
-	return s.next.views[v]
+// siteOf describes an epoch to the policy.
+func siteOf(snapshots []scan.Snapshot, cutoff int64) policy.Site {
+	return policy.Site{Cutoff: cutoff, Floor: state.FloorOf(snapshots), Retention: snapshots[0].Settings.Retention}
 }
 
-// present returns the demands of the views that the next state has.
-func (s *step) present() []demand {
-	return slices.DeleteFunc(slices.Clone(s.demands), func(d demand) bool { return s.next.views[d.view] == nil })
+func (s *step) site() policy.Site { return siteOf(s.draft.Snapshots(), s.draft.Cutoff()) }
+
+// panesOf describes a view's panes in the draft, until the next call.
+func (s *step) panesOf(id state.ViewID) []meta.Pane {
+	s.panes = s.draft.AppendPanes(s.panes[:0], id)
+	return s.panes
 }
 
-// appendStored appends the stored fields that a plan's or a condition's are read from.
-func appendStored(stored, fields []string) []string {
-	for _, name := range fields {
-		if derived, isDerived := sql.DerivedOf(name); isDerived {
-			name = derived.Argument + "."
+// demandOf returns nil for a view that is no longer active. The caller must hold s.mu, or have no task under way.
+func (s *step) demandOf(id state.ViewID) *demand {
+	if s.byID == nil {
+		s.byID = make(map[state.ViewID]*demand, len(s.demands))
+		for i := range s.demands {
+			s.byID[s.demands[i].id] = &s.demands[i]
 		}
-		stored = append(stored, name)
 	}
-	return stored
+	return s.byID[id]
 }
 
-func fieldsOf(demands []demand) (fields []string) {
-	for _, d := range demands {
-		fields = appendStored(fields, d.plan.Fields)
+func (s *step) accountOf(id state.ViewID) *viewAccount {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	account := s.accounts[id]
+	if account == nil {
+		account = new(viewAccount)
+		if d := s.demandOf(id); d != nil {
+			account.view = d.of
+		}
+		s.accounts[id] = account
 	}
-	slices.Sort(fields)
-	return slices.Compact(fields)
+	return account
 }
 
-// rowsAtOnce is how many rows the step should have in memory.
-func (s *step) rowsAtOnce() int64 { return s.sizes.rowsIn(s.job.Memory.Limit()) }
+// Failed implements state.Runner.
+func (s *step) Failed(id state.ViewID) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.accounts[id] != nil && s.accounts[id].failed
+}
 
-func (z *sizes) rowsIn(memory int64) int64 { return min(z.stepRows, memory/bytesPerRow) }
+// failView has a view dropped. No task may be under way.
+func (s *step) failView(id state.ViewID) { s.accountOf(id).failed = true }
 
-// load reads some fields of the parts, and returns holding a processor.
-func (s *step) load(parts []scan.Part, fields []string) (loaded []engine.Block, release func(), err error) {
+// NoteWork implements build.Runner.
+func (s *step) NoteWork(work, rows int64) {
+	s.work.Add(work)
+	s.maintainer.work.begun.Add(work)
+	s.rowsRead.Add(rows)
+}
+
+// NoteParts implements build.Runner.
+func (s *step) NoteParts(parts []scan.Part, views int) {
+	var rows int64
+	for _, p := range parts {
+		rows += p.Rows()
+	}
+	s.NoteWork(int64(len(parts))*policy.RowsPerOpenedBlock+rows*int64(views), rows)
+}
+
+// NoteKeptRows implements state.Runner.
+func (s *step) NoteKeptRows(rows int64) {
+	s.NoteWork(rows/meta.KeptRowsPerRow, rows/meta.KeptRowsPerRow)
+}
+
+// Yield implements state.Runner.
+func (s *step) Yield() error { return s.slot.Yield(s.ctx) }
+
+// Scratch implements state.Runner.
+func (s *step) Scratch() (engine.Budget, func()) {
+	memory := s.job.Memory.Part()
+	return memory, memory.Close
+}
+
+// OpenMemory implements build.Runner.
+func (s *step) OpenMemory() *budget.Account {
+	return s.cfg.Memory.Open(admit.Tenant(s.set.dataset.Tenant), admit.Upkeep, s.cfg.StepBytes)
+}
+
+// ReadBlocks implements state.Runner. The step holds no processor of its own meanwhile.
+func (s *step) ReadBlocks(parts []scan.Part, fields []string, use func(scan.Part, engine.Block) error) error {
+	if len(parts) == 0 {
+		return nil
+	}
+	s.NoteParts(parts, len(fields))
 	s.slot.Release()
-	loaded, bytes, err := s.cfg.Scanner.Load(s.ctx, s.job, parts, fields)
-	if err == nil {
-		err = s.slot.Acquire(s.ctx)
+	job := *s.job
+	job.ReadOnce = parts[0].Within == sql.AllTime // From the next epoch on, queries take these blocks' rows from the flow.
+	err := s.cfg.Scanner.Each(s.ctx, &job, parts, fields, func(_ context.Context, i int, b engine.Block) error { return use(parts[i], b) })
+	if job.ReadOnce {
+		s.cfg.Scanner.DropColumns(s.set.dataset, parts)
 	}
-	return loaded, func() { _ = s.job.Memory.Grow(-bytes) }, err // Shrinking cannot fail.
+	return cmp.Or(err, s.slot.Acquire(s.ctx))
 }
 
-// A viewTask is work on panes of one view that no other task touches.
-type viewTask struct {
-	view *view
-	// run is given an empty partial of the view's.
-	run func(ctx context.Context, sum *engine.Partial) error
+// Together implements state.Runner.
+func (s *step) Together(n int, rows int64, work func(ctx context.Context, i int) error) error {
+	helpers := policy.Helpers(rows, s.cfg.CPU.Slots())
+	return together(s.ctx, s.job.CPU, s.slot, n, helpers, func(ctx context.Context, _, i int) error { return work(ctx, i) })
 }
 
-// runAll runs tasks that go through so many rows in all, side by side if that pays. A
-// task that fails by its own plan's fault has its view dropped, and the others go on.
-func (s *step) runAll(tasks []viewTask, rows int64) error {
-	const rowsPerTask = 256 // take as long as setting out on one
-	s.effort.begun.Add(int64(len(tasks)) * rowsPerTask)
-	began := time.Now()
-	return together(s.ctx, s.job.CPU, s.slot, len(tasks), s.helpersFor(rows), func(ctx context.Context, _, i int) error {
-		return s.run(ctx, began, tasks[i])
+// RunTasks implements state.Runner.
+func (s *step) RunTasks(tasks []state.Task, rows int64) error {
+	s.NoteWork(int64(len(tasks))*policy.RowsPerTask, 0)
+	s.tasksBegan = time.Now()
+	return s.Together(len(tasks), rows, func(ctx context.Context, i int) error {
+		// Each task has an account of its own, so that only the view that is too large fails.
+		memory := s.OpenMemory()
+		defer memory.Close()
+		sum := s.draft.Shared(tasks[i].View).NewPartial(memory)
+		defer sum.Release()
+		return s.runFor(ctx, tasks[i].View, false, func(ctx context.Context) error { return tasks[i].Run(ctx, sum) })
 	})
 }
 
-// maxTasksTime is how long a step's tasks may take together. The views of those that are not done by
-// then are dropped: they hold up the set's others, and the collection of blocks in all of its shards.
-const maxTasksTime = 30 * time.Second
-
-// isOverdue gives tasks longer if they have mostly waited for processors. Their views would only be built again, on a node that is short of those.
-func (s *step) isOverdue(began time.Time) bool {
-	took := time.Since(began)
-	return took > maxTasksTime && (s.job.CPU.Used() > maxTasksTime/2 || took > maxLag)
+// OnView implements build.Runner.
+func (s *step) OnView(ctx context.Context, id state.ViewID, work func(context.Context) error) error {
+	return s.runFor(ctx, id, true, work)
 }
 
-func (s *step) run(ctx context.Context, allBegan time.Time, task viewTask) error {
-	// Each has an account of its own, so that only the view that is too large fails.
-	memory := s.cfg.Memory.Open(admit.Tenant(s.set.dataset.Tenant), admit.Upkeep, s.cfg.StepBytes)
-	defer memory.Close()
-	sum := s.next.views[task.view].shared.NewPartial(memory)
-	defer sum.Release()
-	began, err := time.Now(), errTooCostly
-	if !s.isOverdue(allBegan) && !task.view.shed.Load() {
-		err = task.run(s.contextFor(ctx, task.view, allBegan), sum)
+// runFor runs some work for a view. If that fails by the view's own fault, it has the view dropped and returns nil.
+// With sharesMemory, running out of memory is not the view's own fault.
+func (s *step) runFor(ctx context.Context, id state.ViewID, sharesMemory bool, work func(context.Context) error) error {
+	account, began, err := s.accountOf(id), time.Now(), errTooCostly
+	if !s.isOverdue() && (account.view == nil || !account.view.shed.Load()) {
+		err = work(&taskContext{Context: ctx, step: s, account: account})
 	}
-	return s.blame(ctx, task.view, time.Since(began), err)
-}
-
-// blame notes the time that some work on a view took. If that failed by the view's own fault it has the view dropped, and otherwise returns the error.
-func (s *step) blame(ctx context.Context, v *view, took time.Duration, err error) error {
 	_, bug := errors.AsType[*guard.Panic](err)
-	if bug || errors.Is(err, budget.ErrBusy) || ctx.Err() != nil {
+	if bug || errors.Is(err, budget.ErrBusy) || sharesMemory && errors.Is(err, budget.ErrTooLarge) || ctx.Err() != nil {
 		return cmp.Or(err, ctx.Err())
 	}
-	s.resultsMu.Lock()
-	defer s.resultsMu.Unlock()
-	s.spent[v] += took
-	if err != nil && len(s.failed) == 0 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	account.spent += time.Since(began)
+	if err != nil && !s.logged {
 		s.logger.Info("a view was dropped", "dataset", s.set.dataset, "error", err)
 	}
-	if err != nil {
-		s.failed[v] = true
+	account.failed, s.logged = account.failed || err != nil, s.logged || err != nil
+	return nil
+}
+
+func (s *step) isOverdue() bool { return policy.AreOverdue(time.Since(s.tasksBegan), s.job.CPU.Used) }
+
+// A taskContext is the sql.Pauser, the sql.WorkLimiter and the state.Charger of one task.
+type taskContext struct {
+	context.Context
+	step       *step
+	account    *viewAccount
+	unreported int
+}
+
+func (c *taskContext) Pause() error { return sql.Pause(c.Context) }
+
+func (c *taskContext) CountWork(units int) error {
+	c.unreported += units
+	if c.unreported < policy.UnitsPerReport {
+		return nil
+	}
+	s, v := c.step, c.account.view
+	s.NoteWork(int64(c.unreported)/policy.UnitsPerRow, 0)
+	all := c.account.units.Add(int64(c.unreported))
+	c.unreported = 0
+	abandoned := v == nil || v.interest.abandoned()
+	if abandoned && policy.IsWasted(all, s.rowsRead.Load(), s.job.CPU.Used()) || s.isOverdue() {
+		return errTooCostly
 	}
 	return nil
 }
 
-func (s *step) batchOf(parts []scan.Part) []scan.Part {
-	return s.sizes.batchOf(parts, s.job.Memory.Limit())
-}
-
-// batchOf returns the first of some parts that should be together in so much memory.
-func (z *sizes) batchOf(parts []scan.Part, memory int64) []scan.Part {
-	var rows, bytes int64
-	for i, p := range parts {
-		rows, bytes = rows+p.Rows(), bytes+int64(p.Block.Bytes)*p.Rows()/int64(max(p.Block.Rows, 1))
-		if i > 0 && (rows > z.rowsIn(memory) || bytes > memory/8) {
-			return parts[:i]
-		}
+func (c *taskContext) Charge(bytes int64) error {
+	s, tenant := c.step, c.step.set.dataset.Tenant
+	total, greedy := s.unpublished.add(tenant, bytes)
+	if greedy && total > s.budget.Unpublished() {
+		s.unpublished.add(tenant, -bytes)
+		return errNoCapacity
 	}
-	return parts
+	s.grown.Add(bytes)
+	return nil
 }

@@ -10,16 +10,10 @@ import (
 	"github.com/lanternwatch/shardlog/internal/admit/sched"
 )
 
-// workPerGoroutine is the rows in memory, times the views that scan them, that are worth another processor.
-const workPerGoroutine = 1 << 23
-
-func (m *Manager) helpersFor(work int64) int {
-	return min(int(work/workPerGoroutine), m.cfg.CPU.Slots()-1)
-}
-
 // together calls work for each number below n, until one fails. The caller holds slot, and is worker 0. Up to so
 // many helpers join in once the job has a processor for them. Each worker's context lets others take turns.
-func together(ctx context.Context, job *sched.Job, slot *sched.Slot, n, helpers int, work func(ctx context.Context, worker, i int) error) error {
+func together(ctx context.Context, job *sched.Job, slot *sched.Slot, n, helpers int,
+	work func(ctx context.Context, worker, i int) error) error {
 	working, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	wanted, enough := context.WithCancel(working)

@@ -6,17 +6,10 @@ import (
 	"sync"
 
 	"github.com/lanternwatch/shardlog/internal/engine"
+	"github.com/lanternwatch/shardlog/internal/query/views/policy"
+	"github.com/lanternwatch/shardlog/internal/query/views/tally"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/sql"
-)
-
-const (
-	// maxViews bounds the queries that are remembered for one tenant, with or without panes.
-	maxViews = 8192
-	// viewBytes is about what remembering one takes, and planBytes what its plan adds while it is maintained or on standby.
-	viewBytes, planBytes = 256, 5 << 10
-	// ordinaryPlanBytes is as sql.Plan counts them.
-	ordinaryPlanBytes = 8 << 10
 )
 
 // usage is the memory that views hold, by tenant. Its lock is taken last.
@@ -37,28 +30,13 @@ type tenantUsage struct {
 	largePlans int64
 }
 
-// excess is what a plan, which may be nil, takes beyond an ordinary one. A short text can stand for megabytes of constants.
-func excess(plan *sql.Plan) int64 {
-	if plan == nil {
-		return 0
-	}
-	return int64(max(plan.Bytes-ordinaryPlanBytes, 0))
-}
-
-func planSize(plan *sql.Plan) int64 {
-	if plan == nil {
-		return 0
-	}
-	return planBytes + excess(plan)
-}
-
 // setPlan gives a view a plan or nil. If the tenant has no room for the plan, it ends the view's
 // maintenance instead and reports false. It needs the set's lock.
 func (set *viewSet) setPlan(v *view, plan *sql.Plan) bool {
 	m := set.manager
-	fits := m.usage.holdPlans(set.dataset.Tenant, excess(plan)-excess(v.plan), m.cfg.KeepBytes/8)
+	fits := m.usage.holdPlans(set.dataset.Tenant, policy.PlanExcess(plan)-policy.PlanExcess(v.plan), m.budget.LargePlans())
 	if fits {
-		if more := planSize(plan) - planSize(v.plan); more != 0 {
+		if more := policy.PlanBytes(plan) - policy.PlanBytes(v.plan); more != 0 {
 			m.charge(set.dataset.Tenant, more)
 		}
 		v.plan = engine.Counted(plan)
@@ -101,17 +79,17 @@ func (u *usage) change(id shard.TenantID, views int, bytes int64) {
 func (u *usage) admit(id shard.TenantID) bool {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if t := u.tenants[id]; t != nil && t.views >= maxViews {
+	if t := u.tenants[id]; t != nil && t.views >= policy.MaxViews {
 		return false
 	}
-	u.change(id, 1, viewBytes)
+	u.change(id, 1, policy.ViewBytes)
 	return true
 }
 
 func (u *usage) dismiss(id shard.TenantID) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	u.change(id, -1, -viewBytes)
+	u.change(id, -1, -policy.ViewBytes)
 }
 
 // Bytes returns the memory that views hold.
@@ -142,35 +120,25 @@ func (u *usage) keepRows(before, now int64) {
 	u.rows, u.flows = u.rows+now-before, u.flows+min(now, 1)-min(before, 1)
 }
 
-// capacityForRows returns what a flow that holds some closed segments may hold. If there is
-// no room for all flows', those with more than an equal share give some up.
-func (m *Manager) capacityForRows(held int64) int64 {
-	u, allowed := &m.usage, m.cfg.RowBytes()
+// room returns what a step of the set may use now.
+func (mt *maintainer) room(rate float64, at policy.Moment) policy.Room {
+	seen := policy.Usage{
+		Budget: mt.budget, OwnRowBytes: mt.rowBytes.Load(), RowBudget: mt.cfg.RowBytes(), StepBytes: mt.cfg.StepBytes,
+		Slots: mt.cfg.CPU.Slots(),
+	}
+	u := &mt.usage
 	u.mu.Lock()
-	defer u.mu.Unlock()
-	capacity := max(allowed-u.bytes, 0)
-	return max(capacity-(u.rows-held), min(held, capacity/max(u.flows, 1)))
-}
-
-// allowed is what views may hold now. They cost far more to make again than the cache's columns, and
-// so give up only half of the excess. But if that keeps rising they give up nearly all, since a
-// process whose heap is full does little but collect garbage.
-func (m *Manager) allowed() int64 { return max(m.cfg.KeepBytes-m.cfg.Excess()/2, m.cfg.KeepBytes/16) }
-
-// pressed reports whether a tenant should keep less: memory is getting short, and it
-// has more than an equal share.
-func (m *Manager) pressed(id shard.TenantID) bool {
-	u, allowed := &m.usage, m.allowed()
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	t := u.tenants[id]
-	return t != nil && u.bytes > allowed/4*3 && t.bytes*int64(len(u.tenants)) >= u.bytes
+	seen.Bytes, seen.Tenants, seen.RowBytes, seen.Flows = u.bytes, len(u.tenants), u.rows, u.flows
+	if t := u.tenants[mt.set.dataset.Tenant]; t != nil {
+		seen.TenantBytes = t.bytes
+	}
+	u.mu.Unlock()
+	return mt.limits.Room(seen, rate, at)
 }
 
 // greediest returns the tenants that hold an equal share or more, the largest first, if views hold more than they may.
 func (m *Manager) greediest() (ids []shard.TenantID) {
-	// A view that is dropped makes scans, which take more memory than it did. So as much excess again is first left to the rest of the node.
-	u, allowed := &m.usage, max(m.cfg.KeepBytes-max(m.cfg.Excess()-m.cfg.KeepBytes, 0)/2, m.cfg.KeepBytes/4)
+	u, allowed := &m.usage, m.budget.EvictAbove(m.moment())
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if u.bytes <= allowed {
@@ -194,16 +162,15 @@ func (m *Manager) freeCapacity() {
 	defer m.usage.evicting.Unlock()
 	for {
 		ids := m.greediest()
-		evictPanel := func(id shard.TenantID) bool { return m.evictLargest(id, m.cfg.KeepBytes/4) }
-		if len(ids) == 0 || !slices.ContainsFunc(ids, evictPanel) && !m.evictLargest(ids[0], 0) {
+		evictPanel := func(id shard.TenantID) bool { return m.evictLargest(id, true) }
+		if len(ids) == 0 || !slices.ContainsFunc(ids, evictPanel) && !m.evictLargest(ids[0], false) {
 			return
 		}
 	}
 }
 
 // evictLargest counts the plans that a set keeps for views which are not maintained as one more view.
-// It spares alerts that are smaller than leastAlert.
-func (m *Manager) evictLargest(id shard.TenantID, leastAlert int64) (evicted bool) {
+func (m *Manager) evictLargest(id shard.TenantID, sparesAlerts bool) (evicted bool) {
 	var in *viewSet
 	var largest *view // nil for those plans
 	var most int64
@@ -214,9 +181,9 @@ func (m *Manager) evictLargest(id shard.TenantID, leastAlert int64) (evicted boo
 		var idlePlans int64
 		set.mu.Lock()
 		for v := range set.all {
-			if !v.active {
-				idlePlans += planSize(v.plan)
-			} else if bytes := v.bytes + planSize(v.plan); bytes > most && (v.class() > 0 || bytes >= leastAlert) {
+			if !v.Active {
+				idlePlans += policy.PlanBytes(v.plan)
+			} else if bytes := v.bytes + policy.PlanBytes(v.plan); bytes > most && !(sparesAlerts && m.budget.Spares(&v.View, bytes)) {
 				in, largest, most = set, v, bytes
 			}
 		}
@@ -234,8 +201,8 @@ func (m *Manager) evictLargest(id shard.TenantID, leastAlert int64) (evicted boo
 		in.dropIdlePlans()
 		return true
 	}
-	in.ban(largest, Evicted)
-	if !largest.active {
+	in.ban(largest, tally.Evicted)
+	if !largest.Active {
 		largest.standby = false
 		in.setPlan(largest, nil)
 	}
@@ -247,7 +214,7 @@ func (m *Manager) evictLargest(id shard.TenantID, leastAlert int64) (evicted boo
 
 func (set *viewSet) dropIdlePlans() {
 	for v := range set.all {
-		if !v.active {
+		if !v.Active {
 			v.standby = false
 			set.setPlan(v, nil)
 		}
@@ -266,4 +233,24 @@ func (m *Manager) OnStandby() (count int) {
 		set.mu.Unlock()
 	}
 	return count
+}
+
+// unpublished is the bytes that steps under way have added to panes. Views are charged, and
+// evicted, only when a step ends, and one step can build thousands of them.
+type unpublished struct {
+	mu      sync.Mutex
+	bytes   int64
+	tenants map[shard.TenantID]int64
+}
+
+// add returns the node's total, and whether the tenant has at least an equal share of it.
+func (u *unpublished) add(id shard.TenantID, bytes int64) (total int64, greedy bool) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.bytes += bytes
+	u.tenants[id] += bytes
+	if u.tenants[id] == 0 {
+		delete(u.tenants, id)
+	}
+	return u.bytes, u.tenants[id]*int64(len(u.tenants)) >= u.bytes
 }

@@ -1,28 +1,20 @@
-// Package views keeps the aggregations that repeat current along the log, as
-// incrementally maintained materialized views. It owns every result that a node keeps.
+// Package views keeps the aggregations that repeat current along the log, as incrementally maintained
+// materialized views. It owns every result that a node keeps. docs/queries.md is the operator's description.
 //
-// A view is a plan's partial results by time, in panes (pane.go). The views of one
-// dataset's group of shards form a set (registry.go), and share an epoch: a snapshot
-// of each shard, at which all of their panes are exact (epoch.go). They also share a
-// flow: the recent and the late rows, decoded once and kept in memory (flow.go). A query
-// merges the panes in its window, and scans the rest: from the flow if it has them, and
-// otherwise from blocks, as it does those that have come since the epoch (read.go).
+// A view is a plan's partial results by time, in panes. The views of one dataset's group of shards form a set. They share an
+// epoch, which is a snapshot of each shard at which all of their panes are exact, and a flow, which is the recent and the late
+// rows, decoded once and kept in memory. A query merges the panes in its window, and scans the rest.
 //
-// One goroutine for each set changes its views, a step at a time (maintain.go). Each
-// step publishes an immutable state, so readers take no lock while they work:
+// The work is divided so that only the first three packages can change an answer. test/layers enforces the bounds.
 //
-//	advance.go  takes the records since the epoch into the flow, and folds its rows into panes
-//	repair.go   subtracts the rows that deletes have hidden
-//	tidy.go     rolls panes up into wider ones, and moves them to new dictionaries
+//	state   immutable panes and rows: advances them, subtracts deleted rows, and covers a window
+//	build   makes the panes that it is ordered to
+//	saved   writes and reads slices, from which any node builds the panes of long windows
+//	policy  turns demand, costs, load and time into orders, and sees no row or result
+//	views   runs goroutines, charges memory, publishes states and audits them; it has no tuning constants
 //
-// Two more make the panes that views lack (builder.go), from the flow or from blocks: narrow ones
-// by build.go, a busy dataset's minutes by sweep.go, and weeks by bulk.go.
-//
-// Long windows are also saved to the blob store in slices, from which any node builds its panes (slice.go).
-//
-// Compaction changes no pane. Which views exist, and when they are advanced, decides
-// only what a query costs: whatever no pane covers is scanned. audit.go compares a
-// sample with a plain scan all the same. docs/queries.md is the operator's view.
+// Each set has one goroutine that changes its state a step at a time (maintain.go), and two that build panes beside it (builder.go).
+// Each step publishes an immutable state, so queries take no lock while they work (read.go).
 package views
 
 import (
@@ -33,22 +25,27 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/admit"
 	"github.com/lanternwatch/shardlog/internal/admit/budget"
 	"github.com/lanternwatch/shardlog/internal/admit/sched"
 	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/place"
-	"github.com/lanternwatch/shardlog/internal/query/memo"
 	"github.com/lanternwatch/shardlog/internal/query/scan"
+	"github.com/lanternwatch/shardlog/internal/query/views/policy"
+	"github.com/lanternwatch/shardlog/internal/query/views/saved"
+	"github.com/lanternwatch/shardlog/internal/query/views/state"
+	"github.com/lanternwatch/shardlog/internal/query/views/tally"
 	"github.com/lanternwatch/shardlog/internal/replay"
 	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/sql"
 	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
 // Config is what a Manager needs.
 type Config struct {
 	Layout shard.Layout
-	// Shards must show each record that it applies to Manager.Applied.
+	// Shards must show each effect that it replays to Manager.Applied.
 	Shards *replay.Reader
 	// Follow keeps shards followed for a while.
 	Follow  func([]logtypes.Shard)
@@ -67,38 +64,35 @@ type Config struct {
 	KeepBytes int64
 	RowBytes  func() int64
 	Lend      func(bytes int64)
-	// Excess is how much memory the process should give up just now. Contended reports
-	// whether its processors have no time for what can be spared.
-	Excess    func() int64
-	Contended func() bool
+	// Excess is how much memory the process should give up just now.
+	Excess func() int64
 	// Hurry shortens periods and makes panes small, so that small tests reach all paths.
 	Hurry bool
+	// Policy, if set, takes the place of the usual one. It is for tests.
+	Policy policy.Policy
 	// Now is the wall clock.
 	Now func() time.Time
 }
 
 // Manager is a leaf's scanner. It is safe for concurrent use.
 type Manager struct {
-	cfg         Config
-	sizes       sizes
-	logger      *slog.Logger
-	counts      counts
+	cfg Config
+	// policy gives the orders, and limits the sizes and periods.
+	policy policy.Policy
+	limits *policy.Limits
+	budget policy.Budget
+	logger *slog.Logger
+	store  *saved.Store
+
+	counts tally.Counts
+	// busy and saving are in nanoseconds. maintained counts the active views, and backfills those under way.
+	busy, saving, maintained, backfills atomic.Int64
+
 	builds      buildQueue
 	usage       usage
-	audits      auditPace
-	corrections correctionPace
-	rush        rush
 	unpublished unpublished
-	// unusable has the saved results that are being done without, and until when.
-	unusable *memo.Map[unusableKey, time.Time]
-	// waiters counts the queries under way that have waited for a step, and scanning has a
-	// place for each that may scan what a step will soon cover. The cluster's rules have theirs apart.
-	waiters                 atomic.Int32
-	scanning, rulesScanning chan struct{}
-	// scanTook is for how many nanoseconds such a place has lately been held.
-	scanTook atomic.Int64
-	// backfills counts those under way.
-	backfills atomic.Int32
+	audits      auditPace
+	waiting     waiting
 
 	// open ends when Run does, which then waits for background.
 	open       context.Context
@@ -112,9 +106,6 @@ type Manager struct {
 	grouping atomic.Pointer[place.Grouping]
 }
 
-// maxUnusable bounds Manager.unusable.
-const maxUnusable = 1 << 16
-
 type setKey struct {
 	dataset shard.DatasetID
 	anchor  logtypes.Shard
@@ -122,19 +113,40 @@ type setKey struct {
 
 // New returns a manager, which the caller must Run.
 func New(cfg Config, logger *slog.Logger) *Manager {
-	m := &Manager{cfg: cfg, sizes: normalSizes, logger: logger, sets: map[setKey]*viewSet{}}
+	m := &Manager{cfg: cfg, policy: cfg.Policy, limits: policy.Normal(), budget: policy.Budget(cfg.KeepBytes), logger: logger}
 	if cfg.Hurry {
-		m.sizes = hurriedSizes
+		m.limits = policy.Hurried()
 	}
+	if m.policy == nil {
+		m.policy = m.limits
+	}
+	m.store = saved.NewStore(saved.Config{
+		Writer: cfg.Writer, Scanner: cfg.Scanner, NewlyHidden: cfg.NewlyHidden,
+		SearchRows: m.limits.SearchRows, DeletedRows: m.limits.DeletedRows, Counts: &m.counts, Logger: logger,
+	})
+	m.sets = map[setKey]*viewSet{}
 	m.grouping.Store(new(place.NewGrouping(1, cfg.Hurry)))
-	m.unusable = memo.New[unusableKey, time.Time](maxUnusable)
-	m.builds = buildQueue{free: max(cfg.CPU.Slots()/2, 2), waiting: map[*builder]time.Time{}, overlong: map[tenantLane]int{}}
-	m.scanning = make(chan struct{}, max(cfg.CPU.Slots()/2, 1))
-	m.rulesScanning = make(chan struct{}, cap(m.scanning))
+	slots := cfg.CPU.Slots()
+	m.builds = buildQueue{free: policy.Builders(slots), waiting: map[*builder]time.Time{}, overlong: map[tenantLane]int{}}
+	m.waiting.places, m.waiting.rulePlaces = make(chan struct{}, policy.Scanners(slots)), make(chan struct{}, policy.Scanners(slots))
 	m.unpublished.tenants = map[shard.TenantID]int64{}
 	m.usage.tenants = map[shard.TenantID]*tenantUsage{}
 	m.open, m.stop = context.WithCancel(context.Background())
 	return m
+}
+
+// moment is the only place where views read the node's load.
+func (m *Manager) moment() policy.Moment {
+	at := policy.Moment{Now: time.Now(), Memory: float64(m.cfg.Excess()) / float64(m.budget)}
+	switch cpu := m.cfg.CPU; {
+	case cpu.Contended():
+		at.CPU = policy.Starved
+	case cpu.Strained():
+		at.CPU = policy.Queueing
+	case !cpu.HasTimeToSpare():
+		at.CPU = policy.Busy
+	}
+	return at
 }
 
 // Anchor returns the first shard of the group that a dataset's shard is in.
@@ -179,7 +191,7 @@ func (m *Manager) dropSets(which func(*viewSet) bool) {
 // Run saves slices and forgets the queries that have stopped coming until ctx ends, and then drops all views.
 func (m *Manager) Run(ctx context.Context) {
 	m.background.Go(func() { m.saveSlices(ctx) })
-	for beat.Sleep(ctx, m.sizes.forgetEvery) {
+	for beat.Sleep(ctx, m.limits.ForgetEvery) {
 		m.forget(time.Now())
 		m.freeCapacity() // A standby takes no steps, which otherwise see to this.
 	}
@@ -229,9 +241,9 @@ func (m *Manager) Applied(s logtypes.Shard, c *shard.Catalog, e shard.Effect) {
 	m.withMaintainer(e.Dataset, s, func(mt *maintainer) {
 		switch {
 		case e.Kind == shard.BlockAdded:
-			mt.record(s, change{position: c.Position, block: e.Block})
+			mt.record(s, state.Change{Position: c.Position, Block: e.Block})
 		case e.Kind == shard.RowsDeleted && e.Delete.Before == 0: // Views can't apply a delete that depends on a row's block.
-			mt.record(s, change{position: c.Position, delete: e.Delete})
+			mt.record(s, state.Change{Position: c.Position, Delete: e.Delete})
 		case e.Kind == shard.BlockSearched:
 			mt.noteSearched(s, c, e.Block)
 		default:
@@ -265,82 +277,35 @@ func (m *Manager) groupsOf(id shard.DatasetID, shards []logtypes.Shard) map[setK
 	return groups
 }
 
-// An Event is something that happens to views, and is counted.
-type Event int
-
-// The events.
-const (
-	Served            Event = iota // a group of shards was read from a view
-	ServedFromFlow                 // it had no view, and was read from kept rows
-	Advanced                       // a set moved to a new epoch
-	Backfilled                     // a segment was read from blocks
-	CaughtUp                       // a view's panes took in the late rows
-	PaneFolded                     // from a segment
-	PaneFromCube                   // one of those, without reading its rows
-	PaneBorrowed                   // from another view
-	PaneBuilt                      // from blocks
-	PaneSwept                      // a minute at once
-	PaneSweptFromFlow              // one of those, from kept rows
-	PaneSweptInParts               // one of those, by passes that went side by side
-	PaneBuiltInBulk                // by a long scan
-	PaneRepaired                   // by subtracting deleted rows
-	PaneSpoiled                    // deleted rows could not be subtracted
-	PaneRolledUp                   // from narrower ones
-	PaneConsolidated               // its fragments were merged into one
-	Converted                      // a view moved to new dictionaries
-	Evicted                        // a view was dropped for lack of memory
-	Shed                           // a view was dropped because it did not pay, on a node that is short of memory, or was one of a crowd
-	Failed                         // a view was dropped because its plan failed or was too slow
-	Reset                          // a set lost track of the log, and dropped its views
-	Audited                        // a view agreed with a plain scan
-	AuditMismatch                  // it did not, and was dropped
-	SliceSaved                     // to the blob store
-	SaveFailed                     // a slice was not saved
-	RemnantSaved                   // a sweep's result spared a slice its scan
-	SliceRead                      // a slice was fetched
-	SliceServed                    // an answer had a pane that was built from one
-	SliceRepaired                  // deleted rows were subtracted from a saved result
-	SliceUnusable                  // a result could not be saved or used, and blocks took its place
-	FetchedAhead                   // a block's rows, for an announced delete
-	EdgeRead                       // the rows where some panels' next windows start
-	IntakeCut                      // an advance had too much text to take in at once
-	numEvents
-)
-
-// EventNames has a name for each Event.
-var EventNames = [numEvents]string{
-	"served", "served_from_flow", "advanced", "backfilled", "caught_up", "pane_folded", "pane_from_cube", "pane_borrowed",
-	"pane_built", "pane_swept", "pane_swept_from_flow", "pane_swept_in_parts", "pane_built_in_bulk", "pane_repaired", "pane_spoiled", "pane_rolled_up", "pane_consolidated",
-	"converted", "evicted", "shed", "failed", "reset", "audited", "audit_mismatch",
-	"slice_saved", "save_failed", "remnant_saved", "slice_read", "slice_served", "slice_repaired", "slice_unusable", "fetched_ahead", "edge_read", "intake_cut",
+// newJob begins work of the manager's own. It counts as the tenant's, and shares the processors and the memory as a query does.
+func (m *Manager) newJob(id shard.DatasetID, priority admit.Priority, readTimeout time.Duration) *scan.Job {
+	tenant := admit.Tenant(id.Tenant)
+	return &scan.Job{
+		Dataset: id, ReadTimeout: readTimeout,
+		CPU: m.cfg.CPU.Begin(tenant, priority), Memory: m.cfg.Memory.Open(tenant, priority, m.cfg.StepBytes),
+	}
 }
-
-type counts struct {
-	events [numEvents]atomic.Int64
-	busy   atomic.Int64
-	saving atomic.Int64 // the part of busy
-	active atomic.Int64
-}
-
-func (c *counts) add(e Event, n int) { c.events[e].Add(int64(n)) }
 
 // endJob ends a job of the manager's own, and returns the processor time that it took.
 func (m *Manager) endJob(job *scan.Job) time.Duration {
 	job.Memory.Close()
 	used := job.CPU.End()
-	m.counts.busy.Add(int64(used))
+	m.busy.Add(int64(used))
 	m.cfg.Used(job.Dataset.Tenant, used)
 	return used
 }
 
 // Count returns how often something has happened since the start.
-func (m *Manager) Count(e Event) int64 { return m.counts.events[e].Load() }
+func (m *Manager) Count(e tally.Event) int64 { return m.counts[e].Load() }
 
 // Active returns how many views are being maintained.
-func (m *Manager) Active() int64 { return m.counts.active.Load() }
+func (m *Manager) Active() int64 { return m.maintained.Load() }
 
 // Busy returns the time for which maintaining and auditing views has held processors.
-func (m *Manager) Busy() time.Duration { return time.Duration(m.counts.busy.Load()) }
+func (m *Manager) Busy() time.Duration { return time.Duration(m.busy.Load()) }
 
 // Saving returns the part of Busy that went on saving slices.
-func (m *Manager) Saving() time.Duration { return time.Duration(m.counts.saving.Load()) }
+func (m *Manager) Saving() time.Duration { return time.Duration(m.saving.Load()) }
+
+// LooksLikeAlert reports whether a query gets a view at first sight, whatever else comes.
+func LooksLikeAlert(plan *sql.Plan) bool { return policy.LooksLikeAlert(plan) }

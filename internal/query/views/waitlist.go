@@ -1,27 +1,18 @@
 package views
 
-import "slices"
+import (
+	"slices"
 
-// A cold set publishes hundreds of steps while as many queries wait, and working out a reading takes a look at each block
-// of its gaps and of the backlog. So a query says what it waits for, and is woken by nothing else.
-
-// awaited is what would change a query's reading.
-type awaited int
-
-const (
-	anyChange awaited = iota // to the epoch, the repairs or its view
-	newEpoch                 // which has the delete or the backlog that it came after
-	newPanes                 // in its view
-	buildEnd                 // of its view's
-	recovery                 // of steps that are failing
+	"github.com/lanternwatch/shardlog/internal/query/views/policy"
+	"github.com/lanternwatch/shardlog/internal/query/views/state"
 )
 
 // A watch is one query's place in its maintainer's list.
 type watch struct {
-	awaited awaited
+	awaited policy.Awaited
 	view    *view
 	// state and buildsDone are as the query last saw them. The state may be nil.
-	state      *state
+	state      *state.State
 	buildsDone uint64
 	// met is closed when the query should look again.
 	met chan struct{}
@@ -31,9 +22,9 @@ type watch struct {
 func (w *watch) isMet(mt *maintainer) bool {
 	now, built := mt.current(), w.view.buildsDone != w.buildsDone
 	switch {
-	case mt.ended || !w.view.active:
+	case mt.ended || !w.view.Active:
 		return true
-	case w.awaited == recovery:
+	case w.awaited == policy.Recovery:
 		return !mt.isFailing()
 	case mt.isFailing():
 		return true
@@ -41,16 +32,13 @@ func (w *watch) isMet(mt *maintainer) bool {
 		return false
 	case w.state == nil:
 		return true
-	case w.awaited == newEpoch:
-		return now.epoch != w.state.epoch
-	case w.awaited == anyChange && (now.epoch != w.state.epoch || !isSameList(now.repairs, w.state.repairs)):
+	case w.awaited == policy.NewEpoch:
+		return now.Epoch != w.state.Epoch
+	case w.awaited == policy.AnyChange && (now.Epoch != w.state.Epoch || !now.SameRepairs(w.state)):
 		return true
 	}
-	return built || w.awaited != buildEnd && now.views[w.view] != w.state.views[w.view]
+	return built || w.awaited != policy.BuildEnd && !now.SamePanes(w.state, w.view.id)
 }
-
-// isSameList is for lists that are never changed in place.
-func isSameList[T any](a, b []T) bool { return len(a) == len(b) && (len(a) == 0 || &a[0] == &b[0]) }
 
 // isFailing reports whether any of the set's steps has just failed. It needs set.mu.
 func (mt *maintainer) isFailing() bool {
@@ -72,9 +60,9 @@ func (mt *maintainer) announce() {
 	})
 }
 
-// watch returns a channel that is closed once something has happened since the news. The caller must stop it.
-func (n *news) watch(v *view, what awaited) (met <-chan struct{}, stop func()) {
-	mt, w := n.maintainer, &watch{what, v, n.latest(), n.buildsDone, make(chan struct{})}
+// watch returns a channel that is closed once something has happened since the outlook. The caller must stop it.
+func (o *outlook) watch(v *view, what policy.Awaited) (met <-chan struct{}, stop func()) {
+	mt, w := o.maintainer, &watch{what, v, o.latest(), o.buildsDone, make(chan struct{})}
 	mt.set.mu.Lock()
 	defer mt.set.mu.Unlock()
 	if w.isMet(mt) {

@@ -31,7 +31,7 @@ func (set *viewSet) isWarmFor(plan *sql.Plan) bool {
 	set.mu.Lock()
 	defer set.mu.Unlock()
 	v := set.find(plan)
-	return v != nil && v.active && !v.cold
+	return v != nil && v.Active && !v.Cold
 }
 
 // readWarm is read for a query that may wait for an advance, as any must after a delete, but for no build.
@@ -39,11 +39,11 @@ func (q *query) readWarm(ctx context.Context) (result scan.Result, served bool, 
 	if q.set == nil {
 		return scan.Result{}, false, nil // These shards have no blocks.
 	}
-	n, maintained := q.look()
-	if q.view == nil || !maintained || n.cold {
+	o, maintained := q.look()
+	if q.view == nil || !maintained || o.cold {
 		return scan.Result{}, false, sched.ErrBusy
 	}
-	if r := q.bestReading(n); r != nil && r.costly {
+	if r := q.bestReading(o); r != nil && q.isCostly(r) {
 		return scan.Result{}, false, sched.ErrBusy
 	}
 	return q.read(ctx)
