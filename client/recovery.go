@@ -46,6 +46,8 @@ type RecoveryPlan struct {
 	Epoch string `json:"epoch,omitempty"`
 	// GivenUp lists the shards that keep the blocks which an accepted loss gave up.
 	GivenUp []int `json:"given_up,omitempty"`
+	// GivenUpKept lists those of them whose loss was accepted before cluster version 4. Only DiscardGivenUp discards their blocks.
+	GivenUpKept []int `json:"given_up_kept,omitempty"`
 	// ForgottenTenants counts those that were lost, and whose datasets stay until what was given up is discarded.
 	ForgottenTenants int `json:"forgotten_tenants,omitempty"`
 	// MembersBehind means that batches are refused because the control log has gone back, and may have forgotten a forced removal.

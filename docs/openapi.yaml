@@ -744,6 +744,7 @@ components:
         members_behind: {type: boolean}
         epoch: {type: string, description: Set during a replay period}
         given_up: {$ref: "#/components/schemas/Shards"}
+        given_up_kept: {$ref: "#/components/schemas/Shards"}
         forgotten_tenants: {type: integer}
         unchecked_shards: {$ref: "#/components/schemas/Shards", description: "Shards that could not be asked for dropped tenants when reconcile let tenants' tokens work again"}
         unfinished_drops: {type: array, description: "Tenants whose drop only some shards have kept, until reconcile finishes it", items: {type: string}}

@@ -42,7 +42,8 @@ func (c *Client) checkBacklog(ctx context.Context, id shard.DatasetID, shards []
 	maxBytes /= uint64(min(len(shards), mostSharing))
 	loads := make([]shard.AskDeleteLoad, len(shards))
 	var unanswered atomic.Int64
-	blobNodeAway := sync.OnceValue(func() bool { return c.isABlobNodeAway(ctx) })
+	// While a blob node is away, or given-up blocks are kept, no delete can leave the list.
+	erasureWaits := sync.OnceValue(func() bool { return c.isABlobNodeAway(ctx) || c.hasHadLoss(ctx, id) })
 	err := writer.ForEach(shards, func(i int, at logtypes.Shard) error {
 		q := &loads[i]
 		q.Dataset, q.Covers = id, adding.Covers
@@ -50,8 +51,8 @@ func (c *Client) checkBacklog(ctx context.Context, id shard.DatasetID, shards []
 			unanswered.Add(1)
 			return nil
 		}
-		if q.Unerased.Count >= maxCount && blobNodeAway() {
-			// No delete can leave the list meanwhile. Those that wait for nothing else cost only their bytes.
+		if q.Unerased.Count >= maxCount && erasureWaits() {
+			// Those that wait for nothing else cost only their bytes.
 			again := shard.AskDeleteLoad{Dataset: id, Covers: adding.Covers, WithoutCollected: true}
 			if _, err := shard.Ask(ctx, c.Log, at, &again); err == nil {
 				*q = again
@@ -87,6 +88,11 @@ func (c *Client) checkBacklog(ctx context.Context, id shard.DatasetID, shards []
 		err = nil
 	}
 	return loads, int(unanswered.Load()), err
+}
+
+func (c *Client) hasHadLoss(ctx context.Context, id shard.DatasetID) bool {
+	guard, _ := c.GuardOf(ctx, id) // without an answer, all of the deletes count
+	return guard.Round != 0
 }
 
 func (c *Client) isABlobNodeAway(ctx context.Context) bool {

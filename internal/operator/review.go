@@ -28,6 +28,8 @@ type review struct {
 	Epoch string `json:"epoch,omitempty"`
 	// GivenUp lists the shards that hold given-up blocks.
 	GivenUp []logtypes.Shard `json:"given_up,omitempty"`
+	// GivenUpKept lists those of them that have blocks which only the operator discards.
+	GivenUpKept []logtypes.Shard `json:"given_up_kept,omitempty"`
 	// ForgottenTenants counts those that the control log has lost, and whose datasets stay until what was given up is discarded.
 	ForgottenTenants int `json:"forgotten_tenants,omitempty"`
 	// MembersBehind means that some shard requires a later list of members than the control log has, and so refuses every batch.
@@ -107,6 +109,11 @@ func (o *Operator) reviewRecovery(ctx context.Context, confirmed confirmations) 
 		left.Epoch = after.Epoch.String()
 	}
 	left.GivenUp = slices.Sorted(maps.Keys(after.GivenUp))
+	for _, s := range left.GivenUp {
+		if slices.ContainsFunc(after.GivenUp[s], shard.CollectionHold.AwaitsOperator) {
+			left.GivenUpKept = append(left.GivenUpKept, s)
+		}
+	}
 	names := map[shard.TenantID]string{}
 	for _, tenant := range o.View.Tenants() {
 		names[tenant.ID] = tenant.Name

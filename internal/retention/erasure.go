@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/worker"
@@ -23,9 +24,8 @@ type erasure struct {
 	through logtypes.Position
 	latest  logtypes.Time
 	// listed is the last name that has been accounted for. A shard may have more than one chore has time to list.
-	listed  string
-	fields  map[shard.DatasetID]*fieldSearch
-	givenUp []*givenUpErasure
+	listed string
+	fields map[shard.DatasetID]*fieldSearch
 }
 
 // erasable returns the deletes whose blocks have all been collected. Its through is zero if there are none.
@@ -46,18 +46,15 @@ var errUnerased = errors.New("deleted events may still be on a disk")
 
 // finishErasure has the log forget the deletes that are erasable, once they are erased.
 func (n *Node) finishErasure(ctx context.Context, c chore, v worker.View) error {
-	var holds bool
-	n.worker.Reader.Peek(v.Shard, func(c *shard.Catalog) { holds = c.HoldsOrphans() })
+	v, waiting, err := n.withoutGivenUp(ctx, v)
+	if err != nil {
+		return n.restIfUnerased(c, err)
+	}
 	n.mu.Lock()
 	e := n.erasures[v.Shard]
 	if e == nil || !slices.ContainsFunc(v.Datasets, e.concerns) {
 		e = new(erasable(v))
 		e.fields, n.erasures[v.Shard] = map[shard.DatasetID]*fieldSearch{}, e
-		for _, d := range v.Datasets {
-			if isHome := n.cfg.Layout.Home(d.ID) == v.Shard; e.concerns(d) && (isHome || holds) {
-				e.givenUp = append(e.givenUp, &givenUpErasure{dataset: d.ID, deletes: d.Retired, everywhere: isHome})
-			}
-		}
 	}
 	n.mu.Unlock()
 
@@ -72,16 +69,13 @@ func (n *Node) finishErasure(ctx context.Context, c chore, v worker.View) error 
 			return err
 		}
 	}
-	err := n.accountForBlobs(ctx, v.Shard, e)
+	err = n.accountForBlobs(ctx, v.Shard, e)
 	if err == nil {
 		err = n.cfg.Blobs.Erase(ctx, shard.BlobPrefixOf(v.Shard))
 	}
 	if err == nil {
-		err = n.eraseGivenUp(ctx, v.Shard, e.givenUp...)
-	}
-	if err == nil {
 		afterDrop := slices.ContainsFunc(v.Datasets, func(d worker.Dataset) bool { return e.concerns(d) && d.Settings.LastDrop != 0 })
-		_, err = n.append(ctx, v.Shard, &shard.Collected{Through: e.through, AfterDrop: afterDrop})
+		_, err = n.append(ctx, v.Shard, &shard.Collected{Through: e.through, AfterDrop: afterDrop, Except: waiting})
 	}
 	if err == nil {
 		n.mu.Lock()
@@ -89,6 +83,24 @@ func (n *Node) finishErasure(ctx context.Context, c chore, v worker.View) error 
 		n.mu.Unlock()
 	}
 	return n.restIfUnerased(c, err)
+}
+
+// withoutGivenUp takes out of a view the datasets whose deletes wait for given-up blobs. It returns errUnerased if no others are erasable.
+func (n *Node) withoutGivenUp(ctx context.Context, v worker.View) (_ worker.View, waiting []shard.DatasetID, err error) {
+	for _, d := range v.Datasets {
+		if len(d.Retired) > 0 {
+			waiting = append(waiting, d.ID)
+		}
+	}
+	waiting, err = n.stillGivenUp(ctx, v.Shard, waiting, false)
+	if err != nil || len(waiting) == 0 {
+		return v, nil, err
+	}
+	v.Datasets = slices.DeleteFunc(slices.Clone(v.Datasets), func(d worker.Dataset) bool { return slices.Contains(waiting, d.ID) })
+	if erasable(v).through == 0 || n.client.ClusterVersion() < version.V4 { // before that, a shard forgets all datasets' deletes together
+		return v, nil, errUnerased
+	}
+	return v, waiting, nil
 }
 
 // restIfUnerased puts off a chore that has to wait for a blob node, and returns the error if it is worth a warning.

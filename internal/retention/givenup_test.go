@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -16,6 +15,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
+	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
 	"github.com/lanternwatch/shardlog/internal/block"
@@ -25,7 +25,6 @@ import (
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/worker"
 	"github.com/lanternwatch/shardlog/internal/writer"
-	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // afterALoss is two shards at the pace of production, an hour after the recovery. The dataset's home has lost
@@ -41,13 +40,15 @@ type afterALoss struct {
 	young, old string
 }
 
-func testAfterALoss(t *testing.T, test func(*afterALoss)) {
+func testAfterALoss(t *testing.T, acceptedUnder version.Cluster, test func(*afterALoss)) {
 	simtime.Test(t, func(t *testing.T) {
 		a, logs := beforeALoss(t, 2)
 		a.logs = logs
 		earlier, _ := a.upload(a.lost, 0)
 		time.Sleep(time.Minute)
+		a.writer.ClusterVersion = func() version.Cluster { return acceptedUnder }
 		a.young, a.old = a.loseBlocks()
+		a.writer.ClusterVersion = version.Latest
 		defer a.run(a.newWorker(logs, 0))()
 		time.Sleep(2 * time.Minute)
 		later, _ := a.upload(a.lost, 0)
@@ -182,34 +183,6 @@ func (a *afterALoss) saveToLost(id shard.DatasetID, width shard.Width) string {
 	return slices.DeleteFunc(a.store.Names(), func(name string) bool { return slices.Contains(before, name) })[0]
 }
 
-// NZ2.
-func TestOnlyAnOperatorDiscardsGivenUpBlocks(t *testing.T) {
-	for what, happen := range map[string]func(*afterALoss){
-		"a delete that matches": func(a *afterALoss) { a.retire(a.deleteWhere("a = 'b'", shard.Interval{})) },
-		"a drop":                func(a *afterALoss) { a.must(dataset.New(a.writer).Drop(a.inEpoch(), a.id, "token")) },
-		"a purged tenant": func(a *afterALoss) {
-			a.append(a.home, &shard.Purge{Dataset: a.id})
-			a.append(a.lost, &shard.Purge{Dataset: a.id})
-		},
-		"expiry":               func(a *afterALoss) { a.configure(time.Minute, 0) },
-		"a short erase_within": func(a *afterALoss) { a.configure(0, shard.MinEraseWithin) },
-	} {
-		t.Run(what, func(t *testing.T) {
-			testAfterALoss(t, func(a *afterALoss) {
-				happen(a)
-				time.Sleep(30 * time.Minute)
-				a.expect(true, a.young, a.old)
-				if left, _ := dataset.New(a.writer).Unerased(a.Context(), a.id); len(left) > 0 {
-					a.Errorf("the hold keeps %v from being erased", left)
-				}
-				a.must(clusterOf(a.writer).DiscardGivenUp(a.Context(), a.lost, a.holds()))
-				time.Sleep(15 * time.Minute)
-				a.expect(false, a.young, a.old)
-			})
-		})
-	}
-}
-
 func (a *afterALoss) inEpoch() context.Context {
 	after, err := clusterOf(a.writer).Aftermath(a.Context())
 	a.must(err)
@@ -220,7 +193,7 @@ func (a *afterALoss) inEpoch() context.Context {
 func TestASecondLossAWeekLaterAddsItsOwnHold(t *testing.T) {
 	simtime.Test(t, func(t *testing.T) {
 		a, logs := beforeALoss(t, 2)
-		a.logs = logs
+		a.logs, a.writer.ClusterVersion = logs, func() version.Cluster { return version.V3 }
 		search := func() (warning string) {
 			n := a.newWorker(logs, 0)
 			defer a.run(n)()
@@ -299,98 +272,6 @@ func (a *afterALoss) expectStored(want string) {
 	}
 }
 
-// NZ2.
-func TestAGivenUpBlockIsErasedInTime(t *testing.T) {
-	for what, left := range map[string]string{
-		"a delete": "bob cy live other", "two deletes": "cy live other", "a delete before the events": "ada ada bob cy live other",
-		"a delete that only the other shard had lost": "bob cy live other", "a drop": "other", "a purge": "other",
-	} {
-		t.Run(what, func(t *testing.T) {
-			simtime.Test(t, func(t *testing.T) {
-				a, logs := beforeALoss(t, 2)
-				a.configure(0, shard.MinEraseWithin)
-				if what == "a delete before the events" {
-					a.retire(a.deleteWhere("who = 'ada'", shard.Interval{}))
-				}
-				last := a.append(a.lost, &shard.Release{})
-				a.uploadOf(a.id, "ada", "bob")
-				a.uploadOf(a.id, "ada")
-				a.uploadOf(a.id, "cy")
-				a.uploadOf(shard.DatasetID{Tenant: 2, Name: "d"}, "other")
-				a.must(cmp.Or(logs.Lose(a.lost, last), clusterOf(a.writer).Reconcile(t.Context())))
-				live := &shard.Data{Dataset: a.id, Batches: []shard.Batch{{Key: shard.Key{1}}}, Block: a.uploadOf(a.id, "live"), KeyWindow: time.Hour}
-				a.must(clusterOf(a.writer).EndReplays(t.Context(), writer.NamedEpoch(a.inEpoch())))
-				a.append(a.lost, live)
-				n, dropped := a.newWorker(logs, 0), new(atomic.Bool)
-				n.cfg.Dropped = func(shard.TenantID) bool { return dropped.Load() }
-				defer a.run(n)()
-				switch what {
-				case "two deletes":
-					a.retire(a.deleteWhere("who = 'bob'", shard.Interval{}))
-					time.Sleep(shard.MinEraseWithin)
-					fallthrough
-				case "a delete": // only the home gets it, so nothing else has a reason to touch the live block
-					a.retire(a.deleteWhere("who IN ('ada', 'live', 'other')", shard.Interval{}))
-				case "a delete that only the other shard had lost":
-					at := a.append(a.lost, &shard.Delete{Dataset: a.id, Where: "who = 'ada'", Key: shard.KeyOf("lost"), KeyWindow: time.Hour, Meaning: shard.Meaning{Dialect: 1}, Origin: 1})
-					a.append(a.lost, &shard.Restamp{Dataset: a.id, Stamp: at, Blocks: []shard.BlockID{1}})
-				case "a drop":
-					a.must(dataset.New(a.writer).Drop(a.inEpoch(), a.id, "token"))
-				case "a purge":
-					dropped.Store(true)
-					n.TenantsChanged()
-				}
-				time.Sleep(shard.MinEraseWithin)
-				a.expectStored(left)
-				if left, _ := dataset.New(a.writer).Unerased(a.Context(), a.id); len(left) > 0 {
-					a.Errorf("%v are still listed", left)
-				}
-				time.Sleep(time.Hour)
-				a.expectStored(left)
-			})
-		})
-	}
-}
-
-// The home has forgotten the delete by the time that the other shard loses the block's record.
-func TestADeleteThatWasErasedBeforeTheLossReachesAGivenUpBlock(t *testing.T) {
-	isolate.ExpectFailure(t, "NZ2", isolate.Limits{}, func(t *testing.T) {
-		simtime.Test(t, func(t *testing.T) {
-			a, logs := beforeALoss(t, 2)
-			last := a.append(a.lost, &shard.Release{})
-			a.uploadOf(a.id, "ada", "bob")
-			time.Sleep(time.Minute)
-			a.retire(a.deleteWhere("who = 'ada'", shard.Interval{}))
-			logs.SetHook(func(_ context.Context, call logtest.Call) error {
-				if call.Shard == a.lost {
-					return log.ErrUnavailable
-				}
-				return nil
-			})
-			stop := a.run(a.newWorker(logs, 0))
-			time.Sleep(time.Hour)
-			stop()
-			logs.SetHook(nil)
-			a.must(cmp.Or(logs.Lose(a.lost, last), clusterOf(a.writer).Reconcile(t.Context())))
-			defer a.run(a.newWorker(logs, 0))()
-			time.Sleep(time.Hour)
-			a.expectStored("bob")
-		})
-	})
-}
-
-// Builds before ab18a17 put no dataset in a block's name.
-func TestAGivenUpBlockOfNoKnownOwnerIsErasedInTime(t *testing.T) {
-	isolate.ExpectFailure(t, "NZ2", isolate.Limits{}, func(t *testing.T) {
-		testAfterALoss(t, func(a *afterALoss) {
-			a.configure(0, shard.MinEraseWithin)
-			a.retire(a.deleteWhere("a = 'b'", shard.Interval{}))
-			time.Sleep(30 * time.Minute)
-			a.expect(false, a.young)
-		})
-	})
-}
-
 // RIP1. No chore has the time to list all held shards.
 func TestARemovalOutlastsSlowListingsOfHeldShards(t *testing.T) {
 	for _, purges := range []bool{true, false} {
@@ -420,7 +301,7 @@ func TestARemovalOutlastsSlowListingsOfHeldShards(t *testing.T) {
 			time.Sleep(time.Hour)
 			a.expectStored("")
 			left, err := a.writer.Metadata(t.Context(), a.id)
-			if _, erased := n.erasedDrops.Load(a.id); err != nil || left.Exists || !purges && !erased {
+			if err != nil || left.Exists {
 				t.Errorf("with a purge: %v, the removal has not finished: %v", purges, err)
 			}
 		})

@@ -2,6 +2,7 @@ package retention
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
@@ -12,13 +13,16 @@ import (
 
 // Warning says what a rollback has left on the disks until an operator decides, in the shards that this node follows.
 func (n *Node) Warning() string {
-	datasets, shards := n.countHeld()
+	datasets, kept, expiring := n.countHeld()
 	var held []string
 	if datasets > 0 {
 		held = append(held, fmt.Sprintf("nothing expires in %d datasets, whose retention is held after a restore or an accepted loss", datasets))
 	}
-	if shards > 0 {
-		held = append(held, fmt.Sprintf("%d shards keep the blocks that an accepted loss gave up, which no retention reaches", shards))
+	if len(kept) > 0 {
+		held = append(held, "the blocks that an accepted loss gave up in "+nameShards(kept)+" stay until 'recover --discard-given-up', and keep deletes from being erased")
+	}
+	if len(expiring) > 0 {
+		held = append(held, "the blocks that an accepted loss gave up in "+nameShards(expiring)+" stay for half of their datasets' erase_within")
 	}
 	if len(held) == 0 {
 		return ""
@@ -26,18 +30,33 @@ func (n *Node) Warning() string {
 	return strings.Join(held, ", and ") + ": 'shardlog recover' lists them, and says what to do"
 }
 
-func (n *Node) countHeld() (retentions, givenUp int) {
+func nameShards(shards []logtypes.Shard) string {
+	const mostNamed = 8
+	if len(shards) > mostNamed {
+		return fmt.Sprintf("shards %v and %d more", shards[:mostNamed], len(shards)-mostNamed)
+	}
+	return fmt.Sprintf("shards %v", shards)
+}
+
+// countHeld also returns the shards that have given-up blobs: those that only an operator discards, and the others.
+func (n *Node) countHeld() (retentions int, kept, expiring []logtypes.Shard) {
 	for s := range logtypes.Shard(n.cfg.Layout.Shards) {
+		n.givenUp.mu.Lock()
+		swept := n.givenUp.shards[s].holds
+		n.givenUp.mu.Unlock()
+		ofVersionOne := len(swept) > 0 && swept[0].Placed == 0 // no catalog has such a hold
 		n.worker.Reader.Peek(s, func(c *shard.Catalog) {
 			retentions += c.HeldRetentions()
-			if c.HoldsOrphans() {
-				givenUp++
+			if ofVersionOne || slices.ContainsFunc(c.Holds(), shard.CollectionHold.AwaitsOperator) {
+				kept = append(kept, s)
+			} else if len(c.Holds()) > 0 {
+				expiring = append(expiring, s)
 			}
 		})
 	}
-	return retentions, givenUp
+	return retentions, kept, expiring
 }
 
 func clusterOf(c *writer.Client) *rollback.Cluster {
-	return &rollback.Cluster{Log: c.Log, Blobs: c.Blobs, Layout: c.Layout}
+	return &rollback.Cluster{Log: c.Log, Blobs: c.Blobs, Layout: c.Layout, ClusterVersion: c.ClusterVersion}
 }

@@ -59,6 +59,7 @@ type timing struct {
 	expireShare time.Duration
 	orphans     time.Duration // between searches for orphans
 	recent      time.Duration // between searches for recent ones, if that is not often enough: see recent.go
+	givenUp     time.Duration // between sweeps of the blobs that accepted losses gave up
 	audit       time.Duration // between audits of one shard's blocks
 	auditRest   time.Duration // before each audit
 	shrink      time.Duration // how long load must stay low before a dataset shrinks
@@ -68,12 +69,12 @@ var (
 	defaultTiming = timing{
 		round: 10 * time.Second, quietRound: time.Minute, evict: 30 * time.Second, evictTails: 6 * time.Minute, grace: 2 * time.Minute,
 		expire: 20 * time.Second, expireShare: 300, orphans: 10 * time.Minute, recent: time.Minute, shrink: 30 * time.Minute,
-		audit: 20 * time.Second, auditRest: 250 * time.Millisecond,
+		givenUp: time.Minute, audit: 20 * time.Second, auditRest: 250 * time.Millisecond,
 	}
 	hurryTiming = timing{
 		round: time.Second, quietRound: 2 * time.Second, evict: 3 * time.Second, evictTails: 12 * time.Second, grace: 8 * time.Second,
 		expire: time.Second, orphans: 3 * time.Second, shrink: 20 * time.Second,
-		audit: 3 * time.Second, auditRest: 20 * time.Millisecond,
+		givenUp: 2 * time.Second, audit: 3 * time.Second, auditRest: 20 * time.Millisecond,
 	}
 )
 
@@ -113,12 +114,8 @@ type Node struct {
 	// storeFull is set if the blob store had no room for the last checkpoint.
 	storeFull atomic.Bool
 	fullness  fullness
-	holds     holdSurvey
-	// erasedDrops has, by dataset, the last drop that is known to have left no given-up block.
-	erasedDrops sync.Map
-	// begunErasures has the *givenUpErasure of each drop's or purge's chore that has failed partway.
-	begunErasures sync.Map
-	work          sync.WaitGroup
+	givenUp   givenUp
+	work      sync.WaitGroup
 	// images bounds the memory of checkpoints in progress to imageBytes.
 	images     *semaphore.Weighted
 	imageBytes int64
@@ -174,6 +171,7 @@ func New(cfg Config, logger *slog.Logger, reg prometheus.Registerer) *Node {
 		cfg: cfg, timing: defaultTiming, logger: logger, thin: newThinQueue(), expiring: newThinQueue(),
 		client:      dataset.New(writer.New(writer.Config{Log: cfg.Log, Blobs: cfg.Blobs, Layout: cfg.Layout, Now: cfg.Now, Clock: cfg.Clock, ClusterVersion: cfg.ClusterVersion})),
 		checkpoints: counter("shardlog_checkpoints_total", "Checkpoints committed."),
+		givenUp:     givenUp{wanted: make(chan struct{}, 1), shards: map[logtypes.Shard]heldBlobs{}},
 		collected:   counter("shardlog_blobs_collected_total", "Blobs deleted, orphans included."),
 		orphans:     counter("shardlog_orphans_collected_total", "Blobs deleted that no record had committed."),
 		evictions:   counter("shardlog_readers_evicted_total", "Pins removed because their reader had stopped."),
@@ -211,10 +209,10 @@ func New(cfg Config, logger *slog.Logger, reg prometheus.Registerer) *Node {
 		Log: n.client.Clocked(), Blobs: cfg.Blobs, Layout: cfg.Layout, Name: cfg.Name, Hurry: cfg.Hurry, Logger: logger, Metrics: reg,
 	}, cfg.Members)
 	promauto.With(reg).NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "shardlog_given_up_shards", Help: "Shards that keep the blocks which an accepted loss gave up, until an operator discards them.",
+		Name: "shardlog_given_up_shards", Help: "Shards that keep the blocks which an accepted loss gave up.",
 	}, func() float64 {
-		_, shards := n.countHeld()
-		return float64(shards)
+		_, kept, expiring := n.countHeld()
+		return float64(len(kept) + len(expiring))
 	})
 	promauto.With(reg).NewGaugeFunc(prometheus.GaugeOpts{Name: "shardlog_live_slices", Help: "Saved slices, each a blob, in this worker's own shards."}, n.countSlices)
 	return n
@@ -272,6 +270,7 @@ func (n *Node) Run(ctx context.Context) error {
 	defer n.running.Store(false)
 	n.work.Go(func() { n.searchForOrphans(ctx) })
 	n.work.Go(func() { n.searchForRecentOrphans(ctx) })
+	n.work.Go(func() { n.sweepGivenUp(ctx) })
 	n.work.Go(func() { n.auditBlocks(ctx) })
 
 	ticker := time.NewTicker(tick)
@@ -331,7 +330,6 @@ func (n *Node) look(ctx context.Context, v worker.View) {
 	for _, d := range v.Datasets {
 		if n.cfg.Dropped != nil && n.cfg.Dropped(d.ID.Tenant) {
 			delete(n.homes, d.ID)
-			n.erasedDrops.Delete(d.ID)
 			n.start(ctx, chore{"purge", v.Shard, d.ID}, func(ctx context.Context) error { return n.purge(ctx, v.Shard, d.ID) })
 			continue
 		}
@@ -344,9 +342,6 @@ func (n *Node) look(ctx context.Context, v worker.View) {
 			}
 		}
 		n.lookForStragglers(ctx, v.Shard, d, now, unwitnessed, expiryDue)
-		if turn == 0 {
-			n.lookAtDrop(ctx, v.Shard, d)
-		}
 		n.lookAtLeftover(ctx, v.Shard, d, now)
 		if d.Exists {
 			n.lookAtHome(ctx, v, d, now, turn, due)
@@ -475,10 +470,10 @@ func (n *Node) append(ctx context.Context, s logtypes.Shard, r shard.Record) (ap
 }
 
 func (n *Node) purge(ctx context.Context, s logtypes.Shard, id shard.DatasetID) error {
-	if s == n.cfg.Layout.Home(id) || s == n.cfg.Layout.Directory(id.Tenant) { // either may have lost its name
-		c := chore{"purge", s, id}
-		if err := n.resumeErasure(ctx, c, &givenUpErasure{dataset: id, ofPurge: true, everywhere: true}); err != nil {
-			return n.restIfUnerased(c, err)
+	// A sweep finds the dataset's given-up blobs by the name that these two have.
+	if s == n.cfg.Layout.Home(id) || s == n.cfg.Layout.Directory(id.Tenant) {
+		if left, err := n.stillGivenUp(ctx, s, []shard.DatasetID{id}, true); err != nil || len(left) > 0 {
+			return n.restIfUnerased(chore{"purge", s, id}, cmp.Or(err, errUnerased))
 		}
 	}
 	_, err := n.append(ctx, s, &shard.Purge{Dataset: id, Noted: true})

@@ -2,43 +2,33 @@ package rollback
 
 import (
 	"context"
-	"sync"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
-// Holds returns those of each shard that is not to be skipped and can say, even with an error.
-func (c *Cluster) Holds(ctx context.Context, skip func(logtypes.Shard) bool) (map[logtypes.Shard][]shard.CollectionHold, error) {
-	var mu sync.Mutex
-	holds := map[logtypes.Shard][]shard.CollectionHold{}
-	return holds, each(c.allShards(), shardsAtOnce, func(_ int, s logtypes.Shard) error {
-		if skip(s) {
-			return nil
+// ShardStates returns each shard's answer, by shard. It is nil for one that is silent, or is not reconciled yet.
+func (c *Cluster) ShardStates(ctx context.Context) []*shard.AskRoutes {
+	states := make([]*shard.AskRoutes, c.Layout.Shards)
+	_ = each(c.allShards(), shardsAtOnce, func(_ int, s logtypes.Shard) error {
+		q := new(shard.AskRoutes)
+		if _, err := shard.Ask(ctx, c.Log, s, q); err == nil && !q.Unreconciled {
+			states[s] = q
 		}
-		var q shard.AskRoutes
-		if _, err := shard.Ask(ctx, c.Log, s, &q); err != nil {
-			return err
-		}
-		if q.Unreconciled {
-			return shard.ErrUnreconciled
-		}
-		mu.Lock()
-		defer mu.Unlock()
-		holds[s] = q.Holds
 		return nil
 	})
+	return states
 }
 
-// GivenUp returns those of a shard's held blobs that no record names, or ever can.
-func (c *Cluster) GivenUp(ctx context.Context, s logtypes.Shard, held []shard.BlobID) ([]shard.BlobID, error) {
+// Unnamed returns those of a shard's blobs that no record names. No record ever can if the blob's era is below openEra.
+func (c *Cluster) Unnamed(ctx context.Context, s logtypes.Shard, blobs []shard.BlobID) (unnamed []shard.BlobID, openEra shard.Era, _ error) {
 	var q shard.AskCatalog // which a shard does not answer while it may yet salvage some
 	if _, err := shard.Ask(ctx, c.Log, s, &q); err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	catalog, err := shard.LoadCatalog(c.Layout, s, q.Encoded, q.Digest)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
-	return catalog.Orphans(held), nil
+	return catalog.Unnamed(blobs), catalog.OpenEra, nil
 }

@@ -209,7 +209,7 @@ func (r *round) resume(ctx context.Context) error {
 	if len(unreconciled) > 0 {
 		then(r.allShards(), &shard.BeginEpoch{Round: r.number, Epoch: shard.EpochFrom(rand.Text()), KeyWindow: r.KeyWindow, Now: now, HasLostKeys: r.isV4})
 	}
-	then(unreconciled, &shard.HoldOrphans{Round: r.number, Now: now})
+	then(unreconciled, &shard.HoldOrphans{Round: r.number, Now: now, Expires: r.isV4})
 	if version := blob.ListVersionOf(r.Blobs); version > 0 {
 		then(unreconciled, &shard.RequireList{Version: version}) // one may have been among the lost records
 	}

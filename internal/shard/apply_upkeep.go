@@ -67,7 +67,7 @@ func (r *Collected) apply(c *Catalog) Verdict {
 	}
 	c.Garbage = without(c.Garbage, func(g Garbage) bool { return g.Removed <= r.Through })
 	for id, d := range c.datasets {
-		if !r.KeepRetired {
+		if !r.KeepRetired && !slices.Contains(r.Except, id) {
 			c.dropRetired(id, d, r.Through)
 		}
 		d.hidden = without(d.hidden, func(h hiddenBlock) bool { return h.at <= r.Through })

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -136,6 +137,9 @@ func (c *Catalog) PurgedAt(t TenantID) logtypes.Time { return c.purged[t] }
 
 // Orphans returns those of the given blobs that nothing refers to or ever can.
 func (c *Catalog) Orphans(blobs []BlobID) []BlobID { return c.unnamed(blobs, c.OpenEra) }
+
+// Unnamed returns those of the blobs that the catalog does not name, whether or not their eras are closed.
+func (c *Catalog) Unnamed(blobs []BlobID) []BlobID { return c.unnamed(blobs, math.MaxUint32) }
 
 // unnamed returns those of the blobs, from before an era, that the catalog does not name.
 func (c *Catalog) unnamed(blobs []BlobID, before Era) []BlobID {

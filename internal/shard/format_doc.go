@@ -162,6 +162,9 @@ package shard
 //     histories that blocks are marked with, laid out in `rollback_lineage.go`.
 //   - 162, in Reconcile; AskStrayReceipts; BeginEpoch and snapshot, from version 4: The key window and the keys of the deletes
 //     that the home has lost; those keys; nothing, and the homes have been given them.
+//   - 163, in HoldOrphans; catalog and AskRoutes, from version 4: Nothing, and the hold expires; for each hold, when its loss
+//     was accepted, or zero. The record LiftHold (63) names a hold by its position.
+//   - 164, in Collected, from version 4: The datasets whose retired deletes stay.
 //   - 180, in Collected; catalog: Nothing. The text that it drops goes by the shortest erase_within; when that last was.
 //   - 181, in Purge; catalog: Nothing. It is as 180, and the shard notes the tenant; each such tenant, and the time.
 //   - 182, in AskRecentKeys; a checkpoint's trailer: Nothing; for each dataset, its calls' keys and its deletes' receipts.

@@ -207,7 +207,10 @@ func (r *Enlist) code(c *codec.Codec) { r.Dataset.code(c) }
 func (*Mark) code(*codec.Codec)       {}
 func (r *Collected) code(c *codec.Codec) {
 	codec.Number(c, &r.Through)
-	c.Sections(codec.FlagSection(tagKeepRetired, &r.KeepRetired), codec.FlagSection(tagAfterDrop, &r.AfterDrop))
+	except := codec.Optional(tagExcept, len(r.Except) > 0, func(c *codec.Codec) {
+		codec.List(c, &r.Except, func(c *codec.Codec, id *DatasetID) { id.code(c) })
+	})
+	c.Sections(codec.FlagSection(tagKeepRetired, &r.KeepRetired), except, codec.FlagSection(tagAfterDrop, &r.AfterDrop))
 }
 
 func (r *Purge) code(c *codec.Codec) {

@@ -142,6 +142,7 @@ func (cat *Catalog) sections() []codec.Section {
 		}),
 		codec.Optional(tagHolds, len(cat.holds) > 0, func(c *codec.Codec) { codeHolds(c, &cat.holds) }),
 		codec.Optional(tagLineage, cat.history != 0, func(c *codec.Codec) { codec.Number(c, &cat.history) }),
+		holdTimesSection(&cat.holds),
 		timeSection(tagAfterDrop, &cat.textHastened),
 		codec.Optional(tagPurged, len(cat.purged) > 0, func(c *codec.Codec) {
 			codec.Table(c, &cat.purged, cmp.Compare, func(c *codec.Codec, tenant *TenantID, at *logtypes.Time) {

@@ -64,6 +64,7 @@ var kinds = [256]kindInfo{
 	60: record[ForgetSource](logtypes.Removes),
 	61: record[ExpireSources](logtypes.Removes),
 	62: record[ReconcileSources](logtypes.Reclaims),
+	63: record[LiftHold](logtypes.Reclaims),
 	87: record[Claim](logtypes.Adds),
 	88: record[Abandon](logtypes.Adds),
 	89: record[FenceClaims](logtypes.Adds),

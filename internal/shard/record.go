@@ -305,4 +305,6 @@ type Collected struct {
 	KeepRetired bool
 	// AfterDrop says that a drop may have taken the erase_within of those deletes. Their text then goes as soon as any could ask.
 	AfterDrop bool
+	// Except lists the datasets whose deletes stay listed all the same. It needs cluster version 4.
+	Except []DatasetID
 }

@@ -33,7 +33,7 @@ func (m *Machine) brokenRollbackInvariant() string {
 		return "a replay period has an epoch, and some service left"
 	}
 	for i, h := range m.catalog.holds {
-		if i > 0 && h.From <= m.catalog.holds[i-1].To {
+		if i > 0 && h.From < m.catalog.holds[i-1].To {
 			return "collection holds are ascending, and do not overlap"
 		}
 	}

@@ -9,8 +9,7 @@ import (
 )
 
 // After an accepted loss, the blobs that only the given-up records name are orphans, and yet may be the only copy of
-// acknowledged events. So they are held until an operator discards them. No expiry or lapse of time
-// takes them. A delete or a drop takes just its own events: see retention/givenup.go.
+// acknowledged events. So they are held, until a worker or an operator discards them: see retention/givenup.go.
 
 // namedAhead covers blobs whose names were chosen for a moment a little later than their upload.
 const namedAhead = time.Minute
@@ -20,7 +19,15 @@ type CollectionHold struct {
 	From, To Era
 	// Placed is the last record that added to it.
 	Placed logtypes.Position
+	// Since is when the loss was accepted, or zero if that was before cluster version 4.
+	Since logtypes.Time
 }
+
+// Covers reports whether a blob is of the hold's eras.
+func (h CollectionHold) Covers(b BlobID) bool { return h.From <= b.Era && b.Era < h.To }
+
+// AwaitsOperator reports whether the hold's blobs never expire, as earlier builds promised.
+func (h CollectionHold) AwaitsOperator() bool { return h.Since == 0 }
 
 // HoldOrphans goes to each shard that has lost records, before its round ends. Until then it answers no search for orphans.
 //
@@ -29,6 +36,8 @@ type HoldOrphans struct {
 	Round uint64
 	// Now is the agreed time. Blobs are named by that, and stamps may trail it.
 	Now logtypes.Time
+	// Expires is set from cluster version 4.
+	Expires bool
 }
 
 func (r *HoldOrphans) judgeRound(m *Machine) Outcome {
@@ -41,7 +50,14 @@ func (r *HoldOrphans) judgeRound(m *Machine) Outcome {
 func (r *HoldOrphans) apply(c *Catalog) Verdict {
 	// A lost record could add no blob of an era that was closed before it.
 	hold := CollectionHold{From: c.OpenEra, To: EraOf(max(r.Now, c.Time).Add(namedAhead)), Placed: c.Position}
-	if last := len(c.holds) - 1; last >= 0 && c.holds[last].To >= hold.From {
+	if r.Expires {
+		hold.Since = max(r.Now, c.Time)
+	}
+	switch last := len(c.holds) - 1; {
+	case last < 0 || c.holds[last].To < hold.From:
+	case c.holds[last].AwaitsOperator() && r.Expires: // the earlier promise stands
+		hold.From, hold.To = c.holds[last].To, max(hold.To, c.holds[last].To+1)
+	default:
 		hold.From, hold.To, c.holds = c.holds[last].From, max(hold.To, c.holds[last].To), c.holds[:last]
 	}
 	c.holds = append(c.holds, hold)
@@ -61,8 +77,16 @@ func (r *DiscardGivenUp) apply(c *Catalog) Verdict {
 	return Verdict{}
 }
 
-// HoldsOrphans reports whether the shard has a CollectionHold.
-func (c *Catalog) HoldsOrphans() bool { return len(c.holds) > 0 }
+// LiftHold lifts the hold that was placed at a position, once none of its blobs is left. It needs cluster version 4.
+type LiftHold struct{ Placed logtypes.Position }
+
+func (r *LiftHold) apply(c *Catalog) Verdict {
+	c.holds = without(c.holds, func(h CollectionHold) bool { return h.Placed == r.Placed })
+	return Verdict{}
+}
+
+// Holds returns the shard's, which must not be changed.
+func (c *Catalog) Holds() []CollectionHold { return c.holds }
 
 // holds includes what an earlier build's recovery has spared.
 func (m *Machine) holds() []CollectionHold {
@@ -74,7 +98,7 @@ func (m *Machine) holds() []CollectionHold {
 
 func (m *Machine) withoutHeld(orphans []BlobID) []BlobID {
 	for _, h := range m.holds() {
-		orphans = slices.DeleteFunc(orphans, func(b BlobID) bool { return h.From <= b.Era && b.Era < h.To })
+		orphans = slices.DeleteFunc(orphans, h.Covers)
 	}
 	return orphans
 }
@@ -82,9 +106,22 @@ func (m *Machine) withoutHeld(orphans []BlobID) []BlobID {
 func (r *HoldOrphans) code(c *codec.Codec) {
 	codec.Number(c, &r.Round)
 	codec.Signed(c, &r.Now)
+	c.Sections(codec.FlagSection(tagHoldTimes, &r.Expires))
 }
 
 func (r *DiscardGivenUp) code(c *codec.Codec) { codec.Number(c, &r.Through) }
+
+func (r *LiftHold) code(c *codec.Codec) { codec.Number(c, &r.Placed) }
+
+// holdTimesSection follows codeHolds.
+func holdTimesSection(holds *[]CollectionHold) codec.Section {
+	anyExpires := slices.ContainsFunc(*holds, func(h CollectionHold) bool { return !h.AwaitsOperator() })
+	return codec.Optional(tagHoldTimes, anyExpires, func(c *codec.Codec) {
+		for i := range *holds {
+			codec.Signed(c, &(*holds)[i].Since)
+		}
+	})
+}
 
 func codeHolds(c *codec.Codec, holds *[]CollectionHold) {
 	codec.List(c, holds, func(c *codec.Codec, h *CollectionHold) {

@@ -374,6 +374,7 @@ func (q *AskRoutes) reply(c *codec.Codec) {
 		codec.Number(c, &p.DeleteSpan)
 		c.InnerSections(codec.ByTag(append(p.Metadata.Settings.sections(), codec.FlagSection(tagCarriedDrop, &p.Swept)))...)
 	})
+	c.Sections(holdTimesSection(&q.Holds))
 }
 
 func (q *AskStrayReceipts) ask(c *codec.Codec) {

@@ -78,6 +78,8 @@ const (
 	tagLineage     codec.Tag = 160
 	tagGaps        codec.Tag = 161
 	tagLostDeletes codec.Tag = 162
+	tagHoldTimes   codec.Tag = 163
+	tagExcept      codec.Tag = 164
 
 	tagOnlyOutlines codec.Tag = 170
 

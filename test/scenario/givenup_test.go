@@ -1,7 +1,6 @@
 package scenario
 
 import (
-	"cmp"
 	"fmt"
 	"net/http"
 	"os/exec"
@@ -11,8 +10,8 @@ import (
 	"github.com/lanternwatch/shardlog/test/harness"
 )
 
-// NZ2. Small blocks keep their strings as they are.
-func TestRemovalsReachGivenUpBlocks(t *testing.T) {
+// NZ2. Small blocks keep their strings as they are. Their expiry takes five minutes, so internal/retention tests that.
+func TestGivenUpBlocksKeepADeleteListedAndGoWithADrop(t *testing.T) {
 	t.Parallel()
 	l := start(t, client.Settings{Partitions: 2, Autoscale: fixed}, "--shards=2", "--query=1", "--ingest=1")
 	const deleted, spared = "Zq8vK3xWp1Lm", "Hd5tR9cYb2Nf"
@@ -30,7 +29,7 @@ func TestRemovalsReachGivenUpBlocks(t *testing.T) {
 		l.Node("log-1").Wipe()
 		l.Node("log-2").Wipe()
 	})
-	l.operate(true, "recover --accept-loss", "COULD BE LOST")
+	l.operate(true, "recover --accept-loss", "COULD BE LOST", "half of their dataset's erase_within")
 	awaitOnDisks := func(text string, want bool) {
 		harness.Eventually(t, fmt.Sprint(text, " is on the disks: ", want), func() error {
 			if files, _ := exec.Command("grep", "-rlsF", text, l.Dir).Output(); len(files) > 0 != want {
@@ -43,12 +42,12 @@ func TestRemovalsReachGivenUpBlocks(t *testing.T) {
 	_, err := l.client.Send(t.Context(), name, client.Batch{Body: []byte(`{"tag": 1}`)})
 	l.ok(err)
 	l.delete(1)
-	awaitOnDisks(deleted, false)
-	harness.Eventually(t, "the delete is erased", func() error {
-		listed, err := l.client.Unerased(t.Context(), name)
-		return cmp.Or(err, above(1, float64(len(listed))))
-	})
+	l.operate(true, "recover", "Deletes stay listed until then")
+	if listed, err := l.client.Unerased(t.Context(), name); err != nil || len(listed) != 1 {
+		t.Errorf("while the blocks are kept, %v are listed: %v", listed, err)
+	}
 	awaitOnDisks(spared, true)
 	l.ok(l.client.DropDataset(t.Context(), name))
+	awaitOnDisks(deleted, false)
 	awaitOnDisks(spared, false)
 }

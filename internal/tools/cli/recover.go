@@ -34,7 +34,7 @@ type Recover struct {
 	ConfirmTime      bool `help:"After all log nodes' machines were off, or their clocks were set ahead, give your word that those clocks are right. Events that are past their retention by them are deleted for good."`
 	OriginalIsGone   bool `help:"If the log nodes run on clones or snapshots of a cluster's disks, give your word that it will never run from others again. What only those name in the blob store is deleted for good."`
 	EndReplays       bool `help:"After a restore or an accepted loss, give your word that senders have nothing more to replay, and that shippers hold no events which were deleted. Requests then need no epoch."`
-	DiscardGivenUp   bool `help:"Delete for good the blocks that accepted losses gave up. Until then nothing expires in them."`
+	DiscardGivenUp   bool `help:"Delete for good the blocks that accepted losses gave up, without waiting for half of erase_within, and the datasets of tenants that were lost."`
 }
 
 // Run says what the cluster knows, and then does what the flags allow. It fails unless every log serves in the end.
@@ -139,9 +139,13 @@ func writeAftermath(w io.Writer, plan client.RecoveryPlan) {
 		fmt.Fprintf(w, "%d tenants were lost, and their datasets are still stored. NO TOKEN REACHES THOSE.\n"+
 			"  'shardlog recover --discard-given-up' erases them, once any upgrade is finalized.\n", plan.ForgottenTenants)
 	}
-	if len(plan.GivenUp) > 0 {
-		fmt.Fprintf(w, "%s keep the blocks that an accepted loss gave up. NOTHING EXPIRES IN THOSE.\n"+
-			"  Once nobody hopes to salvage them, run 'shardlog recover --discard-given-up'.\n", nameLogs(client.WaitingLogs{Shards: plan.GivenUp}))
+	if expiring := slices.DeleteFunc(slices.Clone(plan.GivenUp), func(s int) bool { return slices.Contains(plan.GivenUpKept, s) }); len(expiring) > 0 {
+		fmt.Fprintf(w, "%s keep the blocks that an accepted loss gave up, for half of their datasets' erase_within. Deletes stay listed until then.\n"+
+			"  'shardlog recover --discard-given-up' discards them now.\n", nameLogs(client.WaitingLogs{Shards: expiring}))
+	}
+	if len(plan.GivenUpKept) > 0 {
+		fmt.Fprintf(w, "%s keep the blocks that a loss gave up before the upgrade. NOTHING EXPIRES IN THOSE, and deletes are not erased from them.\n"+
+			"  Once nobody hopes to salvage them, run 'shardlog recover --discard-given-up'.\n", nameLogs(client.WaitingLogs{Shards: plan.GivenUpKept}))
 	}
 	if u := plan.Unwitnessed; u != nil {
 		fmt.Fprintf(w, "Events expire %v late: %s.\n  The log nodes' clocks show %s. If that is right, run this with --confirm-time.\n",
@@ -166,7 +170,7 @@ func resume(ctx context.Context, api *client.Client, allowed client.Recovery) (c
 		if unannounced && err == nil && plan.Loss != allowed.AcceptLoss {
 			unannounced = false
 			fmt.Println("The loss is accepted. Repeat the deletes, revocations and changes of settings that were made since then.")
-			fmt.Println("Repeat drops and deletes before batches: see \"Sending lost calls again\" in docs/recovery.md.")
+			fmt.Println("Repeat drops, and deletes by their positions, before batches: see \"Sending lost calls again\" in docs/recovery.md.")
 		}
 		if len(plan.UncheckedShards) > 0 {
 			fmt.Printf("Tenants' tokens work again. %s could not be asked for dropped tenants, so repeat the latest drops of tenants.\n",
@@ -308,7 +312,8 @@ func describeNeed(logs client.WaitingLogs) string {
 			since = "after " + logs.CompleteUntil.Format(time.RFC3339)
 		}
 		return fmt.Sprintf("ACKNOWLEDGED WRITES COULD BE LOST. The latest copy is on %s, and may lack what was written %s:\n"+
-			"  such events would be gone, and such deletes undone.", logs.Source, since)
+			"  such events would be gone, and such deletes undone. The blocks that only the lost records name are discarded\n"+
+			"  after half of their dataset's erase_within (3.5 days by default), if the last upgrade has been finalized.", logs.Source, since)
 	case client.NeedsReconciling:
 		return "A loss has been accepted. These shards take no batches until the datasets on them are made consistent, which gives up nothing more."
 	case client.NeedsDisk:
