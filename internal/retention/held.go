@@ -19,10 +19,10 @@ func (n *Node) Warning() string {
 		held = append(held, fmt.Sprintf("nothing expires in %d datasets, whose retention is held after a restore or an accepted loss", datasets))
 	}
 	if len(kept) > 0 {
-		held = append(held, "the blocks that an accepted loss gave up in "+nameShards(kept)+" stay until 'recover --discard-given-up', and keep deletes from being erased")
+		held = append(held, describeGivenUp(kept)+" until 'recover --discard-given-up', and deletes are not erased from those")
 	}
 	if len(expiring) > 0 {
-		held = append(held, "the blocks that an accepted loss gave up in "+nameShards(expiring)+" stay for half of their datasets' erase_within")
+		held = append(held, describeGivenUp(expiring)+" for half of their datasets' erase_within")
 	}
 	if len(held) == 0 {
 		return ""
@@ -30,12 +30,13 @@ func (n *Node) Warning() string {
 	return strings.Join(held, ", and ") + ": 'shardlog recover' lists them, and says what to do"
 }
 
-func nameShards(shards []logtypes.Shard) string {
+func describeGivenUp(shards []logtypes.Shard) string {
 	const mostNamed = 8
+	names := strings.Trim(fmt.Sprint(shards[:min(len(shards), mostNamed)]), "[]")
 	if len(shards) > mostNamed {
-		return fmt.Sprintf("shards %v and %d more", shards[:mostNamed], len(shards)-mostNamed)
+		names += " and more"
 	}
-	return fmt.Sprintf("shards %v", shards)
+	return fmt.Sprintf("%d shards keep the blocks that an accepted loss gave up (%s)", len(shards), names)
 }
 
 // countHeld also returns the shards that have given-up blobs: those that only an operator discards, and the others.

@@ -34,6 +34,8 @@ type backups struct {
 
 	finished []numberedBackup
 	failed   int
+	// repeats counts the deletes that were repeated in restored clusters, and took events there.
+	repeats int
 }
 
 type numberedBackup struct {
@@ -119,7 +121,8 @@ func (b *backups) audit(d *drive.Driver) {
 			b.record.Lapse(history.Restorable, "backup %d, of %v: %v", taken.number, taken.Sent, err)
 		}
 	}
-	fmt.Printf("%d backups finished and %d failed or were killed; %d were restored\n", len(b.finished), b.failed, count)
+	fmt.Printf("%d backups finished and %d failed or were killed; %d were restored, and %d repeats of lost deletes took events\n",
+		len(b.finished), b.failed, count, b.repeats)
 }
 
 func (b *backups) restore(d *drive.Driver, taken numberedBackup) error {
@@ -146,7 +149,9 @@ func (b *backups) restore(d *drive.Driver, taken numberedBackup) error {
 		text, _ := os.ReadFile(filepath.Join(dir, "cluster.json")) // it appears once the cluster serves
 		var cluster struct{ URL string }
 		if json.Unmarshal(text, &cluster) == nil {
-			d.AuditRestored(drive.Node{Name: fmt.Sprint("backup-", taken.number), URL: cluster.URL}, taken.Backup)
+			node := drive.Node{Name: fmt.Sprint("backup-", taken.number), URL: cluster.URL}
+			d.AuditRestored(node, taken.Backup)
+			b.repeats += d.RepeatDeletes(node, taken.Backup)
 			return nil
 		}
 	}

@@ -154,6 +154,8 @@ var plantedBugs = []plantedBug{
 		"r.next = a.hashes.To", "r.next = min(sql.AllHashes.To, a.hashes.To+a.hashes.Width()/2)", "--faults=kill --hold=1s --duration=40s --rate=4000 --also=passes"},
 	{history.Restorable, "a restore reads only a dataset's home shard", "shard/rollback_round.go",
 		"r.Metadata.Exists, r.Metadata.Span,", "r.Metadata.Exists, 1,", kills + " --also=backups"},
+	{history.Restorable, "the repeat of a lost delete takes later events", "shard/rollback_lineage.go",
+		"return b.History >= p.BeforeHistory", "return false", kills + " --also=backups"},
 	{history.Search, "a word is found at the start of a longer one", "base/words/words.go", "wholeEnd: inWord(last) && !isPrefix",
 		"wholeEnd: inWord(last) && !isPrefix && !unicode.IsDigit(last)", kills + " --also=search"},
 	{history.Derived, "a query node keeps the first derived fields that it saw", "query/definitions.go",

@@ -1,4 +1,4 @@
-// Package howto runs the commands in docs/how-to against a real cluster, so that
+// Package howto runs the commands in docs/how-to and docs/recovery.md against a real cluster, so that
 // those pages can't go stale unnoticed.
 package howto
 
@@ -43,7 +43,7 @@ var pages = []struct {
 	{name: "backup.md", prints: []string{"up --dir restored"}},
 	{name: "add-a-host.md", prints: []string{"nodes ready"}},
 	{name: "outage.md", prints: []string{"Every log serves"}},
-	{name: "delete-a-user.md", prints: []string{"2 events match", "user_id = 'u7'", `erase within +72h`}},
+	{name: "delete-a-user.md", prints: []string{"2 events match", `positions: \{"\d+":\d+\}`, "user_id = 'u7'", `erase within +72h`}},
 }
 
 // shellBlock matches a fenced block of shell, and the comment that may exempt it.
@@ -116,19 +116,18 @@ func startKafka(t *testing.T) string {
 	return strings.Join(broker.ListenAddrs(), ",")
 }
 
-// openTerminal starts a cluster, and follows the setup page.
-func openTerminal(t *testing.T) *terminal {
+// newTerminal starts a cluster, and follows the setup page.
+func newTerminal(t *testing.T, flags ...string) (*terminal, *harness.Cluster) {
 	dir, bin := t.TempDir(), t.TempDir()
 	err := os.Symlink(harness.Binary(t), filepath.Join(bin, "shardlog"))
 	if err != nil {
 		t.Fatal(err)
 	}
-	cluster := harness.StartIn(t, filepath.Join(dir, "data"), "--shards", "8")
+	cluster := harness.StartIn(t, filepath.Join(dir, "data"), flags...)
 	term := &terminal{
 		dir: dir, address: strings.TrimPrefix(cluster.URL, "http://"),
 		env: []string{"HOME=" + dir, "PATH=" + bin + string(os.PathListSeparator) + os.Getenv("PATH")},
 	}
-	term.env = append(term.env, "BROKERS="+startKafka(t))
 	for line := range strings.Lines(term.run(t, scriptOf(t, setupPage)+"env\n")) {
 		if strings.HasPrefix(line, "SHARDLOG_") {
 			term.env = append(term.env, strings.TrimSpace(line))
@@ -136,7 +135,7 @@ func openTerminal(t *testing.T) *terminal {
 	}
 	// The pages on outages and hosts begin with `status`, which fails while any node is not ready.
 	term.run(t, "until shardlog status; do sleep 0.2; done")
-	return term
+	return term, cluster
 }
 
 func TestThePagesCommandsWork(t *testing.T) {
@@ -145,7 +144,8 @@ func TestThePagesCommandsWork(t *testing.T) {
 	if err != nil || len(found) != len(pages)+1 {
 		t.Fatalf("list each page but the setup in this test; there are %v (%v)", found, err)
 	}
-	term := openTerminal(t)
+	term, _ := newTerminal(t, "--shards", "8")
+	term.env = append(term.env, "BROKERS="+startKafka(t))
 	for _, page := range pages {
 		t.Run(page.name, func(t *testing.T) {
 			if page.needs != "" {

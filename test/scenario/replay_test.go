@@ -248,14 +248,16 @@ func TestSendersReplayBlindlyAfterAnAcceptedLoss(t *testing.T) {
 		}
 		return nil
 	})
-	// That takes the other 23 given-up blocks, which must not make up the count.
+	if listed, err := l.Client(l.token).Unerased(t.Context(), name); len(listed) == 0 {
+		t.Errorf("no delete waits for the given-up blocks: %v", err)
+	}
+	before := l.Metric("shardlog_orphans_collected_total")
+	l.operate(true, "recover --discard-given-up")
+	harness.Eventually(t, "the 46 given-up blocks are collected", func() error { return above(l.Metric("shardlog_orphans_collected_total")-before, 45) })
 	harness.Eventually(t, "the deletes are erased", func() error {
 		listed, err := l.Client(l.token).Unerased(t.Context(), name)
 		return cmp.Or(err, above(1, float64(len(listed))))
 	})
-	before := l.Metric("shardlog_orphans_collected_total")
-	l.operate(true, "recover --discard-given-up")
-	harness.Eventually(t, "the 23 given-up blocks are collected", func() error { return above(l.Metric("shardlog_orphans_collected_total")-before, 22) })
 }
 
 // KN18. Senders have resumed, their blocks are merged, and a query keeps repeating.

@@ -23,7 +23,7 @@ type Delete struct {
 	Where        string        `arg:"" help:"An SQL condition, such as \"user_id = 'u7'\"."`
 	Yes          bool          `short:"y" help:"Do not ask before deleting."`
 	DryRun       bool          `help:"Only print how many events match."`
-	Force        bool          `help:"Accept a condition that looks like a mistake, such as one with a field that the dataset has never had."`
+	Force        bool          `help:"Accept a condition that looks like a mistake, such as one with a field that the dataset has never had, or whose events can't be counted."`
 	Key          string        `help:"Finish the delete that was begun under this idempotency key."`
 	Positions    string        `placeholder:"JSON" help:"Repeat a delete that a restore or an accepted loss undid, and take only what it took. Give the positions that it printed, or @FILE for a file that has them."`
 	Acknowledged string        `hidden:""`
@@ -51,6 +51,12 @@ func (c *Delete) Run(ctx context.Context) error {
 		fmt.Printf("%s events match in %s\n", humanize.Comma(matches.Matched), c.Dataset)
 	case refused && (refusal.Code == "bad_query" || refusal.Code == "not_found" || refusal.Code == "quota_exceeded") && (c.Key != "" || first != nil) && !c.DryRun:
 		// A repeat is not checked again, and a new delete gets the same checks as its count.
+		fmt.Fprintln(os.Stderr, "the events that match can't be counted:", printable(refusal.Message))
+	case refused && refusal.Code == "shards_unavailable" && !c.DryRun:
+		// A block that is gone can't be counted, and the way to give it up is a delete.
+		if !c.Force {
+			return fmt.Errorf("the events that match can't be counted, so nothing was deleted: %s\nTo delete them without a count, give --force", printable(refusal.Message))
+		}
 		fmt.Fprintln(os.Stderr, "the events that match can't be counted:", printable(refusal.Message))
 	default:
 		return inFlags(err)

@@ -79,6 +79,8 @@ type lane struct {
 
 	mu    sync.Mutex
 	saved []history.Op // keyed batches and deletes that were acknowledged, to send again
+	// deleted has each delete's first reply.
+	deleted []history.Op
 	// rareFields are those that acknowledged batches have brought.
 	rareFields []string
 	// The times at which the last successful write and complete read were sent.

@@ -3,6 +3,7 @@ package drive
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -165,7 +166,13 @@ func (d *Driver) try(rng *rand.Rand, l *lane, op history.Op) bool {
 		d.sendBatch(rng, l, &op)
 	}
 	d.record.Add(&op)
-	if op.SavedAnew() {
+	if op.Kind == history.Delete && op.OK() {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		if !slices.ContainsFunc(l.deleted, func(first history.Op) bool { return first.ID == op.ID }) {
+			l.deleted = append(l.deleted, op)
+		}
+	} else if op.SavedAnew() {
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		l.wrote = max(l.wrote, op.Sent)
