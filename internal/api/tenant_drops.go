@@ -30,22 +30,26 @@ func (s *server) dropTenant(r *http.Request) (any, error) {
 func (s *server) checkReplay(ctx context.Context, name string, arrival idempotency.Date) error {
 	asking, cancel := context.WithTimeout(ctx, guardTimeout)
 	defer cancel()
-	answers := make(chan shard.ReplayGuard, guardsAsked)
+	type answer struct {
+		at    logtypes.Shard
+		guard shard.ReplayGuard
+	}
+	answers := make(chan answer, guardsAsked)
 	for at := range logtypes.Shard(min(s.Cluster.Shards, guardsAsked)) {
 		go func() {
 			var q shard.AskGuard
 			if _, err := shard.Ask(asking, s.Log, at, &q); err == nil {
-				answers <- q.ReplayGuard
+				answers <- answer{at, q.ReplayGuard}
 			}
 		}()
 	}
 	select {
-	case guard := <-answers:
-		tenant, exists := s.View.Tenant(name)
-		if err := writer.CheckReplay(ctx, guard, arrival); err != nil || !exists || guard.Epoch == 0 {
+	case first := <-answers:
+		_, exists := s.View.Tenant(name)
+		if err := writer.CheckReplay(ctx, first.guard, arrival); err != nil || !exists || first.guard.Epoch == 0 {
 			return err
 		}
-		return s.Writes.CheckTenantDrop(ctx, tenant.ID, guard)
+		return s.Writes.CheckTenantDrop(ctx, first.at, first.guard)
 	case <-asking.Done():
 		return apierr.New(apierr.Unavailable, "no shard says whether this may be a replay: send the request again")
 	}

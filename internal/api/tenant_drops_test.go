@@ -32,7 +32,7 @@ func (shardsAfterALoss) Inspect(_ context.Context, _ logtypes.Shard, question []
 
 type noLaterEvents struct{ Writes }
 
-func (noLaterEvents) CheckTenantDrop(context.Context, shard.TenantID, shard.ReplayGuard) error {
+func (noLaterEvents) CheckTenantDrop(context.Context, logtypes.Shard, shard.ReplayGuard) error {
 	return nil
 }
 

@@ -27,7 +27,7 @@ type Writes interface {
 	CheckDelete(context.Context, ingest.Tenant, ingest.Deletion) (shard.Meaning, error)
 	Configure(ctx context.Context, t ingest.Tenant, dataset string, change dataset.Change) (shard.Metadata, error)
 	Drop(ctx context.Context, t ingest.Tenant, dataset string) error
-	CheckTenantDrop(context.Context, shard.TenantID, shard.ReplayGuard) error
+	CheckTenantDrop(context.Context, logtypes.Shard, shard.ReplayGuard) error
 	ForgetSource(ctx context.Context, t ingest.Tenant, dataset, source string) error
 }
 

@@ -85,8 +85,3 @@ func (c *Client) noteEmptyDrop(ctx context.Context, id shard.DatasetID, call sha
 	}
 	return c.NoteArrival(ctx, []logtypes.Shard{c.Layout.Home(id)}, shard.DropCall(call.Date, id))
 }
-
-// CheckTenantDrop refuses a tenant's drop under a UUIDv7 from before the last rollback. The guard may be any shard's.
-func (c *Client) CheckTenantDrop(ctx context.Context, tenant shard.TenantID, guard shard.ReplayGuard) error {
-	return c.CheckKeyTime(ctx, clock.KeyTime(clock.ArrivalOf(ctx).Key), guard, c.Layout.Directory(tenant))
-}

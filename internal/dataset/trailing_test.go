@@ -147,3 +147,18 @@ func TestAReplayTakesNoBatchFromBeforeFinalizeWhoseStampTrailedALittle(t *testin
 		s.wantRefused(lost)
 	})
 }
+
+// LST3. Cluster version 2 dated neither the epoch nor the end of its period.
+func TestAReplayIsRefusedAfterAPeriodThatEndedBeforeFinalize(t *testing.T) {
+	datedStory(t, func(s *story) {
+		upgrade := s.writeVersionTwo()
+		s.do("batch", 1)
+		s.holdStamps(time.Now())
+		lost := s.undo("delete", s.lose)
+		s.do("batch", 1)
+		s.endReplays()
+		upgrade()
+		s.wantRefused(lost)
+		s.do("delete", 1)
+	})
+}

@@ -23,17 +23,18 @@ func (l versionTwoLog) Append(ctx context.Context, to logtypes.Shard, encoded []
 		r.VoidFrom = 0
 	case *shard.BeginEpoch:
 		r.Now, r.HasLostKeys = 0, false
+	case *shard.EndReplays:
+		r.Now = 0
 	case *shard.Resume:
 		r.BoundsPlain, r.MarksBlocks = false, false
 	}
 	return l.Log.Append(ctx, to, shard.Encode(record))
 }
 
-// writeVersionTwo has the client's records stored in that form until upgrade is called.
-func (c *Client) writeVersionTwo() (upgrade func()) {
-	current := c.Log
-	c.Log = versionTwoLog{current}
-	return func() { c.Log = current }
+// writeVersionTwo has the story's records stored in that form until upgrade is called.
+func (s *story) writeVersionTwo() (upgrade func()) {
+	s.Log = versionTwoLog{s.logs}
+	return func() { s.Log = s.logs }
 }
 
 func writesVersionTwo(c *Client) bool {

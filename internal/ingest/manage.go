@@ -128,9 +128,9 @@ func (n *Node) Drop(ctx context.Context, t Tenant, name string) error {
 	return classify(n.datasets.AwaitSourcesRestart(ctx, id))
 }
 
-// CheckTenantDrop refuses a tenant's drop under a key from before the last rollback.
-func (n *Node) CheckTenantDrop(ctx context.Context, tenant shard.TenantID, guard shard.ReplayGuard) error {
+// CheckTenantDrop refuses a tenant's drop under a key from before the last rollback, by any shard's guard.
+func (n *Node) CheckTenantDrop(ctx context.Context, at logtypes.Shard, guard shard.ReplayGuard) error {
 	ctx, cancel := context.WithTimeout(ctx, manageTimeout)
 	defer cancel()
-	return classify(n.datasets.CheckTenantDrop(ctx, tenant, guard))
+	return classify(n.datasets.CheckKeyTime(ctx, clock.KeyTime(clock.ArrivalOf(ctx).Key), guard, at))
 }

@@ -127,7 +127,8 @@ func (n *Node) sweepShard(ctx context.Context, s logtypes.Shard, state *shard.As
 	held := n.givenUp.shards[s]
 	n.givenUp.mu.Unlock()
 	if held.epoch != state.Guard.Epoch || !slices.Equal(held.holds, state.Holds) || !held.isFinal() {
-		if held, err = n.listGivenUp(ctx, s, state); err != nil {
+		held, err = n.listGivenUp(ctx, s, state)
+		if err != nil {
 			return err
 		}
 	}
@@ -150,13 +151,15 @@ func (n *Node) sweepShard(ctx context.Context, s logtypes.Shard, state *shard.As
 			return err
 		}
 		// The listing may be old, and a second loss may have gone back to the records that name these.
-		if due, _, err = clusterOf(n.client.Client).Unnamed(ctx, s, due); err != nil {
+		due, _, err = clusterOf(n.client.Client).Unnamed(ctx, s, due)
+		if err != nil {
 			return err
 		}
 		if err := n.delete(ctx, s, due); err != nil {
 			return err
 		}
-		if held, err = n.listGivenUp(ctx, s, state); err != nil { // only a majority is sure to hear of a deletion
+		held, err = n.listGivenUp(ctx, s, state) // only a majority is sure to hear of a deletion
+		if err != nil {
 			return err
 		}
 		publish()

@@ -25,17 +25,24 @@ func (c *Client) GuardOf(ctx context.Context, id shard.DatasetID) (shard.ReplayG
 	return home.ReplayGuard, err
 }
 
-// CheckKeyTime returns ErrEarlierEpoch if a key's time, as a UUIDv7 has one, is before a guard's epoch. Any shard may be asked.
-func (c *Client) CheckKeyTime(ctx context.Context, keyTime logtypes.Time, guard shard.ReplayGuard, ask logtypes.Shard) error {
-	if keyTime == 0 || !guard.MayFollow(keyTime) {
+// CheckKeyTime returns ErrEarlierEpoch if a key's time, as a UUIDv7 has one, is before the epoch of a shard's guard.
+func (c *Client) CheckKeyTime(ctx context.Context, keyTime logtypes.Time, guard shard.ReplayGuard, at logtypes.Shard) error {
+	if keyTime == 0 || guard.Epoch == 0 {
 		return nil
 	}
-	began, err := shard.EpochBegan(ctx, c.Log, ask)
+	began, err := shard.EpochBegan(ctx, c.Log, at)
+	mayPredate := guard.MayFollow(keyTime)
+	if err == nil && began == 0 && !mayPredate {
+		// An earlier build ended the period by a stamp, which may have trailed. Only service tells how long ago that was.
+		q := shard.AskFirstTry{KeyWindow: c.KeyWindow}
+		_, err = shard.Ask(ctx, c.Log, at, &q)
+		mayPredate = q.Extent != 0
+	}
 	// A restore is dated by one machine's clock, and earlier builds dated none. But those came before this node started.
 	if started := c.LogTime().Add(-time.Since(c.started)); began == 0 || guard.Round == 0 && started < began {
 		began = started
 	}
-	if err == nil && keyTime < began {
+	if err == nil && mayPredate && keyTime < began {
 		return ErrEarlierEpoch
 	}
 	return err

@@ -174,15 +174,16 @@ func giveUpBlock(d *disaster) {
 			n.Wipe()
 		}
 	})
-	var refusal string
+	var status string
 	harness.Eventually(d.T, "status names the block's times", func() error {
-		if refusal = d.run(d.T, "shardlog status || true"); !strings.Contains(refusal, "Z to ") {
-			return errors.New(refusal)
+		status = d.run(d.T, "shardlog status || true")
+		if !strings.Contains(status, "Z to ") {
+			return errors.New(status)
 		}
 		return nil
 	})
-	d.remember("FROM", `from (\S+Z) to`, refusal)
-	d.remember("TO", `Z to ([^\sZ]+Z)`, refusal)
+	d.remember("FROM", `from (\S+Z) to`, status)
+	d.remember("TO", `Z to ([^\sZ]+Z)`, status)
 	d.follow(d.section)
 	d.run(d.T, `echo '{"user_id": "u2"}' | shardlog send requests`)
 	d.wantUsers("u2")

@@ -154,7 +154,8 @@ func (r *repeater) post(suffix string, body, reply any) (status int, _ error) {
 	}
 	var op history.Op
 	r.within(Timeout, func() bool {
-		if op = (history.Op{}); r.epoch != "" {
+		op = history.Op{}
+		if r.epoch != "" {
 			header["Shardlog-Epoch"] = r.epoch
 		}
 		path := "/v1/datasets/" + r.lane.Name + suffix
