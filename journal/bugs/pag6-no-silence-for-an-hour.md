@@ -1,9 +1,13 @@
 # PAG6: An alert can't be silenced for an hour on the page
 
-- Status: open: it is a feature, and waits
+- Status: fixed
 - Kind: missing feature
 - Found by: a model's outside test
-- Test: `TestAnAlertCanBeSilencedForAnHour` in test/browser is expected to fail
+- Test: `TestThePageShowsTheRightFigures`/hour in test/browser
 - Cost: none
 
-The dialog has a fixed list: 30m, 2h, 12h, 1d and 7d. `shardlog silence add --for 1h` and the API take any length.
+**How it showed.** The dialog offered 30m, 2h, 12h, 1d and 7d, and typing 1h picked 12h.
+
+**Cause.** The length was a fixed list.
+
+**Fix.** It is typed, as in 1h30m, and the list only suggests.

@@ -4,7 +4,7 @@
 - Kind: wrong answer
 - Found by: a model, following a lead of an outside test
 - Test: `TestDeltasOfInt32ThatNeed33Bits` in internal/eventfile
-- Cost: a chunk of 32-bit deltas is read twice
+- Cost: none
 
 ## How it showed
 
@@ -20,4 +20,4 @@ A chunk of INT32 whose pages are all deltas is read as INT64, through a footer t
 
 Twelve files by DuckDB, of 20,000 rows with 15 columns, in both versions and six codecs, then gave the same values as its own JSON.
 
-A chunk that mixes deltas with other pages is still left to parquet-go. No writer is known that gives such a chunk wide deltas.
+Since [pages are read one by one](../parquet-pages.md), each page of deltas is read so, and no footer is forged.

@@ -45,6 +45,7 @@ func TestThePageShowsTheRightFigures(t *testing.T) {
 		"panel":       testSavingAChangedPanel,
 		"unseen":      testDeletesTakeOnlyWhatWasShown,
 		"keys":        testUnknownKeysAreMarked,
+		"warned":      testWarningsAreShown,
 		"hour":        testASilenceOfAnyLength,
 		"forms":       testFormsAreNotLostUnasked,
 		"reader":      testAReaderIsOfferedNoChanges,

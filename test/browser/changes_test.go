@@ -179,6 +179,30 @@ func testASilenceOfAnyLength(s shop) {
 	}
 }
 
+func testWarningsAreShown(s shop) {
+	// A silence may be left from a deleted rule of the same name.
+	s.silence("left", "r", time.Hour)
+	s.follow("view=new-alert&dataset=requests")
+	s.enter("threshold", "1")
+	s.enter("name", "r")
+	s.see("pre", "> 1")
+	s.answer(false)
+	s.click("button", "Create")
+	s.await("asked", "from being sent until")
+	s.see("[role=alert]", "Not saved")
+	if _, err := s.api.Rule(s.t.Context(), "r"); err == nil {
+		s.t.Error("the rule was saved, though the user declined")
+	}
+	s.answer(true)
+	s.click("button:enabled", "Create")
+	s.see("#rule .badge", "silenced")
+
+	s.send("requests", `{"status": "failed"}`)
+	s.putDashboard("d", "", `{"title": "Mean", "kind": "number", "search": {"dataset": "requests", "measure": "avg", "of": "status"}}`)
+	s.follow("view=dashboards&dashboard=d")
+	s.see(".panel .notice.warn", "status")
+}
+
 func testFormsAreNotLostUnasked(s shop) {
 	s.putRule(client.Rule{Name: "r", SQL: "SELECT count(*) AS n FROM requests"})
 	s.follow("view=alerts&rule=r")

@@ -109,6 +109,7 @@ func TestCSVTypesGoByColumn(t *testing.T) {
 		"--decimal comma":   {content: "a\n\"1,234\"", options: Options{Decimal: "comma"}, events: `{"a":1.234}`},
 		"brackets":          {content: "a\n1.5\n(0.25)", refusal: `column "a" has numbers, but "(0.25)" on line 3`},
 		"infinity":          {content: "a\n1.5\ninf", refusal: `"inf" on line 3 is not a finite number`},
+		"units":             {content: "a\n12.5 ms\n3 ms", events: `{"a":"12.5 ms"} {"a":"3 ms"}`, warning: `is sent as text, since "12.5 ms" on line 2`},
 		"percentages":       {content: "a\n5%", events: `{"a":"5%"}`, warning: `is sent as text, since "5%" on line 2`},
 	})
 }

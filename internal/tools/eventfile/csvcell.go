@@ -44,11 +44,12 @@ func isFigure(text string) bool {
 const groupSpaces = "\u00a0\u202f'’"
 
 var (
-	pointNumber  = regexp.MustCompile(`^[-−]?(0|[1-9]\d*|[1-9]\d{0,2}([,` + groupSpaces + `]\d{3})+)(\.\d+)?$`)
-	commaNumber  = regexp.MustCompile(`^[-−]?(0|[1-9]\d*|[1-9]\d{0,2}([.` + groupSpaces + `]\d{3})+)(,\d+)?([eE][-+]\d\d?)?$`)
-	otherNumber  = regexp.MustCompile(`^[-+−–(]?\p{Sc}? ?[-−]?([1-9１-９][\d０-９]*|[0０])([.,．` + groupSpaces + ` ][\d０-９]{3})*([.,．][\d０-９]+)?[\x{a0} ]?[\p{Sc}%]?[-)]?$`)
-	missingWords = wordSet("na n/a #n/a <na> nan null none nil - -- — #div/0! #value! #ref! #name? #num! #null!")
-	infinities   = wordSet("inf +inf -inf infinity +infinity -infinity")
+	pointNumber    = regexp.MustCompile(`^[-−]?(0|[1-9]\d*|[1-9]\d{0,2}([,` + groupSpaces + `]\d{3})+)(\.\d+)?$`)
+	commaNumber    = regexp.MustCompile(`^[-−]?(0|[1-9]\d*|[1-9]\d{0,2}([.` + groupSpaces + `]\d{3})+)(,\d+)?([eE][-+]\d\d?)?$`)
+	otherNumber    = regexp.MustCompile(`^[-+−–(]?\p{Sc}? ?[-−]?([1-9１-９][\d０-９]*|[0０])([.,．` + groupSpaces + ` ][\d０-９]{3})*([.,．][\d０-９]+)?[\x{a0} ]?[\p{Sc}%]?[-)]?$`)
+	numberWithUnit = regexp.MustCompile(`^-?\d[\d.,]* ?([nuµm]?s|sec|min|[kKMGT]i?B)$`)
+	missingWords   = wordSet("na n/a #n/a <na> nan null none nil - -- — #div/0! #value! #ref! #name? #num! #null!")
+	infinities     = wordSet("inf +inf -inf infinity +infinity -infinity")
 )
 
 func wordSet(words string) map[string]bool {

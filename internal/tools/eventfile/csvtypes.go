@@ -112,7 +112,7 @@ func (s *survey) doubt(p *profile, c *column) string {
 		return fmt.Sprintf("is sent as text, numbers and all, since it has %v", odd)
 	case c.kind == texts && odd.line == 0 && p.values > 0:
 		return "is sent as text, since its name or its quotes suggest versions, of which 1.10 is not 1.1"
-	case c.kind == texts && p.all(numeric) && !p.any(plain):
+	case c.kind == texts && (p.all(numeric) && !p.any(plain) || numberWithUnit.MatchString(odd.text)):
 		return fmt.Sprintf("is sent as text, since %v is not written like -1234.5", odd)
 	case c.kind == texts && p.spaced.line != 0 && !strings.Contains(s.table.header.raw, "\xff "):
 		return fmt.Sprintf("loses the spaces around %v: --text keeps them", p.spaced)

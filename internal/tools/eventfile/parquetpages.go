@@ -182,6 +182,7 @@ func (r *chunkReader) setPage(count int, repetitions, definitions []byte, encodi
 	if r.definitions != nil {
 		count = bytes.Count(r.definitions, []byte{byte(r.leaf.MaxDefinitionLevel())})
 	}
+	//lint:ignore SA1019 files of the format's first version use it
 	if encoding == format.PlainDictionary || encoding == format.RLEDictionary {
 		r.values, err = decodeIndexes(r.dictionary, values, count)
 	} else {

@@ -62,16 +62,25 @@ function definitionOf(rule: Rule) {
 export const saveRule = ({content, revision}: Revised<Rule>) =>
   saveOver(storedRule(content.name), {content: definitionOf(content), revision});
 
-/** saveAfterWarnings first shows what the cluster has to say of a rule, such as that a silence would quiet it at once. */
-export async function saveAfterWarnings(revised: Revised<Rule>) {
-  const path = `${storedRule(revised.content.name).path}?dry_run=true`;
-  const {warnings = []} = await call<{warnings?: string[]}>(path, {method: 'PUT', body: definitionOf(revised.content)}).catch(
-    (error) => {
-      // The save itself reports a refusal, and can tell whether its cause is another user's change.
-      if (error instanceof APIError && error.status === 400) return {warnings: []};
-      throw error;
-    },
-  );
+async function warningsOf(rule: Rule): Promise<string[]> {
+  const path = `${storedRule(rule.name).path}?dry_run=true`;
+  try {
+    return (await call<{warnings?: string[]}>(path, {method: 'PUT', body: definitionOf(rule)})).warnings ?? [];
+  } catch (error) {
+    // The save itself reports a refusal, and can tell whether its cause is another user's change.
+    if (error instanceof APIError && error.status < 429) return [];
+    throw error;
+  }
+}
+
+/**
+ * saveAfterWarnings first shows what the cluster has to say of a rule, such as that a silence would quiet it at once.
+ * Of an edit, it shows only what did not hold before.
+ */
+export async function saveAfterWarnings(revised: Revised<Rule>, before?: Rule) {
+  const all = await warningsOf(revised.content);
+  const old = before && all.length > 0 ? await warningsOf(before) : [];
+  const warnings = all.filter((warning) => !old.includes(warning));
   if (warnings.length > 0 && !confirm([...warnings, 'Save the rule anyway?'].join('\n\n')))
     throw new Error(`Not saved: ${warnings.join('; ')}`);
   await saveRule(revised);

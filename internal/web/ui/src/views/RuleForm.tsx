@@ -74,7 +74,8 @@ export function EditRule({saved, onSaved, onClose}: {saved: Revised<Rule>; onSav
   const outgrowsLink = !!explore && questionOf(draft) !== questionOf(saved.content);
   const isChanged = toJSON(draft) !== toJSON(saved.content);
   useUnsaved((next) => isChanged && next.get('rule') !== draft.name);
-  const save = () => saveAfterWarnings({...saved, content: outgrowsLink ? {...draft, annotations} : draft}).then(onSaved);
+  const save = () =>
+    saveAfterWarnings({...saved, content: outgrowsLink ? {...draft, annotations} : draft}, saved.content).then(onSaved);
   return (
     <Dialog title={`Edit ${draft.name}`} action="Save" isChanged={isChanged} onSubmit={save} onClose={onClose}>
       <textarea
