@@ -57,7 +57,7 @@ Whatever can't be undone now waits for the operator.
 
 ab18a17 kept given-up blocks until an erasure might concern them, and searched them for each delete's rows ([NZ2](bugs/nz2-given-up-blocks-are-collected.md)). One user's delete still destroyed others' events.
 That can't be narrowed away: a blob is immutable, so one with rows of A and of B can't both be kept for A and erased for B, short of a rewrite that no record could name.
-So they stay until `recover --discard-given-up`, outside `erase_within` like a backup. That reverses [NK1](bugs/nk1-given-up-blocks-outlast-their-erasure.md). That rewrite [has since been built](bugs/nz2-given-up-blocks-are-collected.md#erasing-from-them).
+So they stay until `recover --discard-given-up`, outside `erase_within` like a backup. That reverses [NK1](bugs/nk1-given-up-blocks-outlast-their-erasure.md). That rewrite [was then built](bugs/nz2-given-up-blocks-are-collected.md#erasing-from-them), and [expiry has replaced it](repeats-by-position.md#given-up-blocks-expire).
 
 We meant `status` to fail meanwhile, and made it warn. Its success means that a host may be stopped, and the runbook waits for that while it replaces the lost nodes. A failure would have pushed operators to discard at once.
 

@@ -209,6 +209,8 @@ func TestARepeatByPositionsThatARollbackOvertakesTakesNothing(t *testing.T) {
 		whole := s.now()
 		s.lose(before)
 		s.endReplays()
+		undated := shard.Delete{Dataset: id, Where: "true", Meaning: shard.Meaning{Dialect: 5}, Repeat: true, BeforeHistory: 1}
+		undated.Before = writer.NamedEpoch(s.inEpoch())
 		s.logs.SetHook(func(_ context.Context, call logtest.Call) error {
 			if r, _ := shard.Decode(call.Record); r != nil && shard.CallOf(r) != nil {
 				s.logs.SetHook(nil)
@@ -219,6 +221,9 @@ func TestARepeatByPositionsThatARollbackOvertakesTakesNothing(t *testing.T) {
 		})
 		if err := s.repeatByPositions(lost); err == nil || !slices.Equal(s.batches(), []int{later}) {
 			s.t.Errorf("the repeat got %v, and left %v", err, s.batches())
+		}
+		if got := must(s.Append(s.t.Context(), s.Layout.Home(id), &undated)).Outcome; got != shard.Late {
+			s.t.Errorf("a record of the earlier epoch that no date voids is %v", got)
 		}
 		s.wantLeft(s.repeatByPositions(lost), later)
 	})

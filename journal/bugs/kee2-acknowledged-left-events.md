@@ -1,11 +1,13 @@
 # KEE2: A delete with `acknowledged` did nothing in the shards that had lost nothing
 
-- Status: partly fixed
+- Status: fixed
 - Kind: wrong answer
 - Found by: a model's outside test
-- Test: `TestAnErasedDeleteIsNotTakenForOneThatHadFailed`, `TestAShardThatHasForgottenItsDeletesIsNotTakenToHaveHadOne`, `TestADeleteThatHadFailedStrikesInShardsThatLostNothing`, `TestADeleteThatHadFailedIsRefusedIfItWouldTakeBatchesOfTheOutage` and `TestARepeatUnderANewKeySparesShardsThatHadTheDelete` in internal/writer
-- Cost: 9 bytes for each dataset in a shard's snapshot. Under a new key, a repeat can get 409 where a shard had the delete, has erased or forgotten it, and has merged later matching events
-- Format: section 185 has a further time in Delete and in a key table, and so have the sparing receipt and `AskLater`, from cluster version 3
+- Test: `TestAnEqualDeleteIsNotTakenForTheOneThatIsRepeated` in internal/dataset, and `TestALostDeleteIsRepeatedAfterSendersHaveResumed` in test/scenario
+
+**Settled.** A time stood for a delete's identity. `acknowledged` is now 400, and positions tell two equal deletes apart. A delete that only ever failed has none, and is made anew. See [Repeats by position](../repeats-by-position.md).
+
+The rest of this page is from before that.
 
 **How it showed.** A delete got 503 in an outage. After the accepted loss its repeat with `acknowledged` got 200, and left 10 of 40 earlier events.
 

@@ -1,11 +1,13 @@
 # KEE7: OPS20's guard refused a delete that had struck in other shards
 
-- Status: partly fixed
+- Status: fixed
 - Kind: broken promise
 - Found by: a model's outside test
-- Test: `TestAGuardOfVersionOneRefusesADeleteWhole` and `TestAGuardOfVersionOneRefusesADeleteWholeWhicheverShardLost` in internal/writer
-- Cost: where the home's last rollback was of cluster version 1, a delete under a key writes one more record to each shard, and begins only if all answer. Any other under a key takes one more read, if the dataset has several shards
-- Format: the question 233, of cluster version 3
+- Test: `TestAGuardOfVersionOneStopsNoDeleteHalfway` and `TestAGuardOfVersionOneRefusesADeleteWholeWhicheverShardLost` in internal/dataset
+
+**Settled.** The home alone says when the last rollback of version 1 was, before anything is written, and no copy carries a guard. So the probes are gone. For a key window after such a rollback, an opaque key is refused even if no batch has come. See [Repeats by position](../repeats-by-position.md).
+
+The rest of this page is from before that.
 
 **How it showed.** After a restore by ab18a17 and an upgrade, a replayed delete got 422, and most events were gone.
 

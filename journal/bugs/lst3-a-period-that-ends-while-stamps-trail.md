@@ -1,11 +1,13 @@
 # LST3: After `--end-replays`, repeats under old UUIDv7s take later events if stamps trailed
 
-- Status: partly fixed: not for a period that was ended before `upgrade finalize`
+- Status: fixed
 - Kind: lost data
 - Found by: a model's outside test
-- Test: `TestAReplayIsRefusedAfterAPeriodThatEndedWhileStampsTrailed` in internal/writer
-- Cost: ending the period needs the agreed time. A replacement under a UUIDv7 takes one more read of the log
-- Format: section 185 in EndReplays, from cluster version 3
+- Test: `TestAReplayIsRefusedAfterAPeriodThatEndedWhileStampsTrailed` and `TestAReplayIsRefusedAfterAPeriodThatEndedBeforeFinalize` in internal/dataset
+
+**Settled.** No cluster ends a period under version 2 any more. Where one did, an old key is refused for as long as service, and not that stamp, shows the period to be recent. [Repeats by position](../repeats-by-position.md) has the rule.
+
+The rest of this page is from before that.
 
 **How it shows.** A backup that is 65 s old is restored, senders resume, and the period is ended at once. The repeats of a lost delete, drop and tenant's drop get 200, and take the later events. A replacement's does so even if stamps did not trail. The manual says that a replay after the period looks new, but the code means to refuse these.
 

@@ -1,10 +1,13 @@
 # LST5: After a stop and an accepted loss, a lost delete's repeat took later events
 
-- Status: partly fixed: not for batches from before `upgrade finalize` that came within 3 s of the call
+- Status: fixed
 - Kind: lost data
 - Found by: a model's outside test
-- Test: `TestAReplayTakesNoSurvivingBatchWhoseStampTrailed` and `TestAReplayTakesNoFinishedReplacementWhoseStampTrailed`, and two that end in `TrailedALittle`, in internal/writer. `TestAReplayTakesNoBatchFromBeforeFinalizeWhoseStampTrailedALittle` is expected to fail
-- Cost: if stamps trailed, a batch from the same second as the call counts as later, and a repeat with `acknowledged` gets 409 where a shard that joined after the delete has matching events
+- Test: `TestAReplayTakesNoBatchFromBeforeFinalizeWhoseStampTrailedALittle`, and the others of trailing_test.go in internal/dataset
+
+**Settled.** No block is dated any more. A repeat under an old key is refused whatever it matches, and one with positions goes by the log's order. [Repeats by position](../repeats-by-position.md) has the rules.
+
+The rest of this page is from before that.
 
 **How it showed.** The cluster had been stopped for 70 s. The repeat, under its UUIDv7, got 200 and took all later events that had survived, in 8 of 16 datasets.
 

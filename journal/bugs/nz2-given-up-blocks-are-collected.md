@@ -1,9 +1,12 @@
 # NZ2: Blocks that only given-up records name are collected, although the node that has those records may return
 
-- Status: partly fixed: they stay, and later removals reach them. Earlier ones may not
+- Status: fixed
 - Kind: lost data
-- Test: `TestOnlyAnOperatorDiscardsGivenUpBlocks`, `TestASecondLossAWeekLaterAddsItsOwnHold` and `TestGivenUpBlocksOfAForgottenDatasetOutlastADropOfAnother` in internal/retention. For erasure, `TestAGivenUpBlockIsErasedInTime` there and `TestRemovalsReachGivenUpBlocks` in test/scenario. `TestADeleteThatWasErasedBeforeTheLossReachesAGivenUpBlock` and `TestAGivenUpBlockOfNoKnownOwnerIsErasedInTime` are expected to fail
-- Cost: after an accepted loss a worker asks every shard once for its holds, and the held ones at each erasure. While one of those is down, deletes stay listed, and a dropped tenant's home shards are not purged
+- Test: the tests of givenup_due_test.go in internal/retention, and `TestGivenUpBlocksKeepADeleteListedAndGoWithADrop` in test/scenario
+
+**Settled.** Given-up blobs [expire whole](../repeats-by-position.md#given-up-blocks-expire), after half of their dataset's `erase_within`, and deletes stay listed until then. That reaches every leftover. Those of a loss from before cluster version 4 wait for the operator, as was promised, and keep deletes listed.
+
+The rest of this page is from before that.
 
 Now [only an operator discards them](../recovery-epoch.md#given-up-blocks-and-retention).
 

@@ -1,9 +1,13 @@
 # RET2: After `--end-replays`, a delete's repeat was refused for events from before it
 
-- Status: partly fixed
+- Status: fixed
 - Kind: needless refusal
 - Found by: a model's outside test of [SND6](snd6-an-opaque-keys-repeat-after-the-period.md)'s fix, which caused it
-- Test: `TestAfterThePeriodADeleteIsFinishedThoughItsEventsCameJustBeforeIt` in internal/writer. `TestAfterThePeriodADeleteIsFinishedThoughOtherEventsHaveCome` is expected to fail
+- Test: `TestAfterThePeriodADeleteIsFinishedThoughItsEventsCameJustBeforeIt` in internal/dataset
+
+**Settled.** A repeat with positions works at any time, whatever has been saved or merged since, because no compaction crosses a rollback. Under its key alone it is refused, and told so. See [Repeats by position](../repeats-by-position.md).
+
+The rest of this page is from before that.
 
 **How it showed.** Deletes under UUIDv4s followed their events at once. A loss took them from some shards, and the period was ended. Nothing more was sent, yet 12 of 16 repeats got 409. It advised `acknowledged`, which is refused after the period.
 

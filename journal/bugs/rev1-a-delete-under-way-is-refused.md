@@ -1,11 +1,15 @@
 # REV1: after a restore, the repeat of a delete that was under way got 409
 
-- Status: fixed if the backup has the delete in any shard. For the rest no fix is possible
+- Status: fixed for a delete that had a reply. For one that had none it is a limit
 - Kind: broken promise
 - Found by: a model's review of changed tests
-- Test: `TestARepeatFinishesADeleteThatWasUnderWayInTheBackup` in internal/writer. `TestARepeatFinishesADeleteThatLeftNoTraceInTheBackup` there is expected to fail
-- Cost: such a repeat has the dataset's views built again in the shards that lacked it
-- Format: a flag in the answer to `AskLater`, from cluster version 3
+- Test: `TestARepeatFinishesADeleteThatWasUnderWayInTheBackup` in internal/dataset
+
+**Settled.** A delete that had a reply is finished by its positions, whatever the backup has of it. See [Repeats by position](../repeats-by-position.md).
+
+**The limit.** A delete that never had a reply gets 409 under its key, and changes nothing. Its sender was told that the outcome is unknown, and is now told to use a new key, so it has been told the truth. The two histories at the end of this page show why no node can do better.
+
+The rest of this page is from before that.
 
 **How it showed.** Row 118 promises that a repeat under its key finishes such a delete. Since the fix of KN18, one under a UUIDv7 got 409 once later batches matched, and was asked for the time of a first answer that it may never have had.
 

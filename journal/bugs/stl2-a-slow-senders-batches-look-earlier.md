@@ -1,10 +1,13 @@
 # STL2: A delete's repeat took later batches from a sender whose clock was behind
 
-- Status: no fix is possible: it is CK2's third case
+- Status: fixed
 - Kind: lost data
 - Found by: a model's outside test of RET2's fix
-- Test: CK2's
-- Cost: none
+- Test: `TestARepeatByPositionsSparesASlowSendersBatches` in internal/dataset
+
+**Settled.** The two histories below differ in the delete's positions, which we had overlooked. A repeat with those spares the batches, and one under the old key alone is refused. See [Repeats by position](../repeats-by-position.md).
+
+The rest of this page is from before that.
 
 **How it showed.** Batches followed a delete at once, under UUIDv7s from a clock 0.5 s behind. A loss took both from some shards. The batches were replayed, the period was ended, and 5 of 12 repeats of the delete took them. The build before SND6's fix does the same.
 
