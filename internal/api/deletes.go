@@ -50,11 +50,11 @@ func (b *deleteBody) read(r *http.Request) (time.Duration, error) {
 func (s *server) delete(limited context.Context, r *http.Request, grant control.Grant, body deleteBody) (any, error) {
 	d := ingest.Deletion{Dataset: r.PathValue("dataset"), Where: body.Where, Force: body.Force, Positions: body.Positions}
 	d.Count = func(ctx context.Context, where string, meaning shard.Meaning) (int64, error) {
-		matches, err := s.DryRuns.DryRun(ctx, query.DryRun{Tenant: reader(grant), Dataset: d.Dataset, Where: where, Resolved: meaning.Resolved, Timeout: rehearsalTimeout})
+		matches, err := s.DryRuns.DryRun(ctx, query.DryRun{Tenant: reader(grant), Dataset: d.Dataset, Where: where, Resolved: meaning.Resolved, Dialect: meaning.Dialect, Timeout: rehearsalTimeout})
 		return matches.Matched, err
 	}
 	d.CountInDoubt = func(ctx context.Context, meaning shard.Meaning) (int64, []string, error) {
-		matches, err := s.DryRuns.DryRun(ctx, query.DryRun{Tenant: reader(grant), Dataset: d.Dataset, Where: d.Where, Resolved: meaning.Resolved, Timeout: rehearsalTimeout, InDoubt: true})
+		matches, err := s.DryRuns.DryRun(ctx, query.DryRun{Tenant: reader(grant), Dataset: d.Dataset, Where: d.Where, Resolved: meaning.Resolved, Dialect: meaning.Dialect, Timeout: rehearsalTimeout, InDoubt: true})
 		return matches.Matched, matches.Warnings, err
 	}
 	if body.DryRun {
@@ -75,14 +75,19 @@ func (s *server) delete(limited context.Context, r *http.Request, grant control.
 	defer cancel()
 	positions, err := s.Writes.Delete(r.Context(), auditedTenant(grant), d)
 	reply := map[string]any{"positions": positions}
-	if err == nil && d.Positions != nil {
-		if warning := s.countSpared(rechecking, grant, d); warning != "" {
-			reply["warnings"] = []string{warning}
-		}
-	} else if err == nil && rehearsed != nil {
-		if warning := recheck(rechecking, d, *rehearsed); warning != "" {
-			reply["warnings"] = []string{warning}
-		}
+	var warning string
+	switch {
+	case err != nil:
+	case d.Positions != nil:
+		warning = s.countSpared(rechecking, grant, d)
+	case rehearsed != nil:
+		warning = recheck(rechecking, d, *rehearsed)
+	}
+	if err == nil && warning == "" && d.Positions == nil {
+		warning = s.recheckDoubts(rechecking, grant, d)
+	}
+	if warning != "" {
+		reply["warnings"] = []string{warning}
 	}
 	return reply, err
 }
@@ -117,7 +122,7 @@ func recheck(ctx context.Context, d ingest.Deletion, meaning shard.Meaning) stri
 	case apierr.Is(err, apierr.BadQuery) || apierr.Is(err, apierr.NumericOverflow):
 		return "the delete is made, but it has left an event that was saved meanwhile, for which the condition has no result: " + apierr.From(err).Message
 	}
-	return "the delete is made, but the events that were saved meanwhile could not be checked. If a dry run is accepted, none was missed: " + apierr.From(err).Message
+	return notRechecked + apierr.From(err).Message
 }
 
 // rehearsalTimeout leaves a delete time to be written afterwards.
@@ -144,7 +149,7 @@ func (s *server) dryRun(ctx, limited context.Context, t control.Grant, d ingest.
 	if deadline, _ := limited.Deadline(); limited != ctx {
 		timeout = max(time.Until(deadline), 1)
 	}
-	return s.DryRuns.DryRun(ctx, query.DryRun{Tenant: reader(t), Dataset: d.Dataset, Where: d.Where, Resolved: meaning.Resolved, Timeout: timeout})
+	return s.DryRuns.DryRun(ctx, query.DryRun{Tenant: reader(t), Dataset: d.Dataset, Where: d.Where, Resolved: meaning.Resolved, Dialect: meaning.Dialect, Timeout: timeout})
 }
 
 func (s *server) listDeletes(r *http.Request, t control.Grant) (any, error) {

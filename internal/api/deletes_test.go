@@ -31,6 +31,10 @@ func (r *racedDelete) Delete(ctx context.Context, _ ingest.Tenant, d ingest.Dele
 	return writer.Positions{0: 7}, err
 }
 
+func (r *racedDelete) CheckDelete(context.Context, ingest.Tenant, ingest.Deletion) (shard.Meaning, error) {
+	return shard.Meaning{}, nil
+}
+
 // RG6.
 func TestADeleteTellsOfAnEventThatItsRehearsalMissed(t *testing.T) {
 	for want, later := range map[string]error{

@@ -65,12 +65,15 @@ func (c *Client) Check(ctx context.Context, id shard.DatasetID, d Deletion) (Che
 	}
 	var condition *sql.Condition
 	err = c.Planning(ctx, id.Tenant, func() (err error) {
-		condition, err = planner.NewCondition(ctx, d.Where, meaning.Resolved)
+		condition, err = planner.NewCondition(ctx, sql.CurrentDialect, d.Where, meaning.Resolved)
 		if err != nil {
 			return err
 		}
 		return bind.CheckCost(condition)
 	})
+	if err == nil {
+		meaning, err = c.storedMeaning(ctx, id, shards, d, meaning, condition)
+	}
 	if err == nil {
 		if refusal := RefuseDerived(home.Metadata.Settings.Definitions, condition.Named); refusal != nil {
 			return Checked{}, meaningFault{refusal}
@@ -126,11 +129,14 @@ func (c *Client) checkFields(ctx context.Context, id shard.DatasetID, shards []l
 	known, question := Fields{}, shard.AskFields{Dataset: id, Names: condition.Named}
 	var unknown string
 	var mistyped error
+	isUnknown := func(name string) bool {
+		return !known.Has(name) && !(slices.Contains(condition.TypeTested, name) && known.hasMembers(name))
+	}
 	for _, some := range [][]logtypes.Shard{shards[:1], shards[1:]} {
 		if err := c.askFields(ctx, some, question, known); err != nil {
 			return err
 		}
-		if i := slices.IndexFunc(condition.Named, func(name string) bool { return !known.Has(name) }); i >= 0 {
+		if i := slices.IndexFunc(condition.Named, isUnknown); i >= 0 {
 			unknown = condition.Named[i]
 			continue
 		}
@@ -144,6 +150,9 @@ func (c *Client) checkFields(ctx context.Context, id shard.DatasetID, shards []l
 	}
 	// The nearest field is only advice, so some shards will do, and so will none.
 	_ = c.askFields(ctx, shards[:min(len(shards), 4*maxListings)], shard.AskFields{Dataset: id, All: true}, known)
+	if !slices.ContainsFunc(condition.Named, isUnknown) { // They are objects, which only their members show.
+		return known.checkTypes(condition.Uses)
+	}
 	return known.Unknown(unknown, forceAdvice)
 }
 

@@ -38,12 +38,12 @@ func (c *Client) mayLeaveDoubt(ctx context.Context, id shard.DatasetID, shards [
 	known := Fields{}
 	var doubts sql.Doubts
 	judge := func() (err error) {
-		doubts, err = planner.Doubts(ctx, where, meaning.Resolved, func(name string) value.Type {
+		doubts, err = planner.Doubts(ctx, sql.Dialect(meaning.Dialect), where, meaning.Resolved, func(name string) value.Type {
 			return map[shard.Types]value.Type{shard.Number: value.TypeNumber, shard.Boolean: value.TypeBool, shard.String: value.TypeString}[known[name]]
 		})
 		return err
 	}
-	if err := c.Planning(ctx, id.Tenant, judge); err != nil || !doubts.Values && doubts.Objects == nil {
+	if err := c.Planning(ctx, id.Tenant, judge); err != nil || !doubts.Any() {
 		return false, err
 	}
 	if err := c.askFields(ctx, shards, shard.AskFields{Dataset: id, Names: named}, known); err != nil {
@@ -57,11 +57,13 @@ func (c *Client) mayLeaveDoubt(ctx context.Context, id shard.DatasetID, shards [
 }
 
 // mayBeObject reports whether some event may have members under a name, given all the fields that are listed.
-func (f Fields) mayBeObject(name string) bool {
+func (f Fields) mayBeObject(name string) bool { return f.hasMembers(name) || f.mayBeUnlisted(name) }
+
+func (f Fields) hasMembers(name string) bool {
 	for field := range f {
 		if strings.HasPrefix(field, name+".") {
 			return true
 		}
 	}
-	return f.mayBeUnlisted(name)
+	return false
 }

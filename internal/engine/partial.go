@@ -150,6 +150,7 @@ func (p *Partial) Scan(ctx context.Context, b Block, within sql.Range) error {
 	}
 	s := vector.NewScanner(ctx, b, p.plan.Fields, within)
 	defer s.Release()
+	s.Meter.Reset(ctx, p.plan.Unlimited)
 	s.Account = &p.env
 	defer p.Under(ctx)()
 	p.state.scan(s, p.filter)

@@ -234,7 +234,7 @@ func (e *Export) planCondition(ctx context.Context, tenant query.Tenant, where s
 		return err
 	}
 	defer answer.Release()
-	plan, err := planner.Plan(statement.Resolve(answer.Resolved), nil, answer.Now.UnixNano())
+	plan, err := planner.Plan(statement.Resolve(sql.Options(answer.Resolved).With(sql.AnyObjects)), nil, answer.Now.UnixNano())
 	if err != nil || answer.Composite != nil || len(plan.Keys) > 0 || plan.Having != nil || plan.Limit != sql.NoLimit || plan.Offset != 0 {
 		return apierr.New(apierr.BadQuery, "give a condition on one event, with no subquery and nothing after it")
 	}

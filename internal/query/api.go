@@ -10,6 +10,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/relational"
 	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/sql"
 	"github.com/lanternwatch/shardlog/internal/sql/parse"
 )
 
@@ -52,6 +53,8 @@ type Request struct {
 
 	// checked is set for a dry run, whose names an ingest node has resolved and checked.
 	checked *DryRun
+	// options are those that it is planned with so far.
+	options sql.Options
 	// definitions are those that the dataset is taken to have.
 	definitions *definitions
 	// within is set for one of a composite statement's scans, whose fragment takes the place of SQL.

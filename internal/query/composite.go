@@ -49,6 +49,8 @@ type composite struct {
 	restarted bool
 	// definitions are those that the statement was planned by.
 	definitions map[string]*definitions
+	// byBytes has the fields of each dataset that an earlier try found to have lookalikes.
+	byBytes map[string][]string
 
 	hold leaf.Hold
 	// only is set if one scan is all that the statement reads, so that nothing need be held. A statement
@@ -64,9 +66,9 @@ type composite struct {
 // compose answers a composite statement.
 func (n *Node) compose(ctx context.Context, tenant Tenant, req Request, statement *parse.Statement, readTimeout time.Duration) (answer *Answer, err error) {
 	req.AllowPartial = req.AllowPartial && relational.MayBePartial(statement)
-	kept := n.keptPlan(tenant, req.SQL)
+	kept := n.keptPlan(tenant, req.SQL, req.options)
 	err = n.withComposite(ctx, tenant, req, statement, readTimeout, func(c *composite, run relational.Request) error {
-		if run.Weighted == nil && len(run.Derived) == 0 {
+		if run.Weighted == nil && len(run.Derived) == 0 && len(run.ByBytes) == 0 {
 			run.Kept = kept
 		}
 		table, err := relational.Run(c.slot.Polite(ctx), run)
@@ -83,8 +85,9 @@ func (n *Node) compose(ctx context.Context, tenant Tenant, req Request, statemen
 // keptPlan returns where a statement keeps its plan. As with parsing, a template that
 // is seen for the first time is only noted. A plan holds what it learned of its datasets, so only
 // callers with the same ones share it.
-func (n *Node) keptPlan(tenant Tenant, text string) *relational.Kept {
-	key := statementKey{tenant: tenant.ID, template: parse.TemplateOf(text).Text, datasets: strings.Join(tenant.Datasets, " ")}
+func (n *Node) keptPlan(tenant Tenant, text string, options sql.Options) *relational.Kept {
+	key := statementKey{tenant: tenant.ID, template: parse.TemplateOf(text).Text, datasets: strings.Join(tenant.Datasets, " "),
+		options: keyOfOptions(options)}
 	kept, seen := n.plans.Get(key)
 	if !seen {
 		n.plans.Put(key, nil, len(text)+64)
@@ -125,15 +128,16 @@ func (n *Node) withComposite(ctx context.Context, tenant Tenant, req Request, st
 		return err
 	}
 	req.Now = now
-	for restarts := 0; restarts <= maxRestarts; restarts++ {
+	byBytes := map[string][]string{}
+	for restarts := 0; restarts <= maxRestarts; {
 		assumed := map[string]*definitions{}
 		for _, name := range statement.TableNames {
 			assumed[name] = n.definitionsOf(tenant, name)
 		}
 		err := n.attempt(ctx, whole, nil, func(e *execution) error {
 			c := &composite{execution: e, ctx: ctx, slot: e.cpu.Slot(), tenant: tenant, request: req, restarted: restarts > 0,
-				definitions: assumed,
-				hold:        n.openHold(ctx, statement.TableNames...), holders: map[logtypes.Shard]*place.Node{}, readings: map[string]*DatasetReading{},
+				definitions: assumed, byBytes: byBytes,
+				hold: n.openHold(ctx, statement.TableNames...), holders: map[logtypes.Shard]*place.Node{}, readings: map[string]*DatasetReading{},
 				answer: &Answer{Positions: map[logtypes.Shard]logtypes.Position{}, Now: req.Now}}
 			defer c.releaseHolds()
 			if err := c.slot.Acquire(ctx); err != nil {
@@ -142,8 +146,14 @@ func (n *Node) withComposite(ctx context.Context, tenant Tenant, req Request, st
 			defer c.slot.Release()
 			weighted, derived := forPlanning(assumed, &req)
 			return do(c, relational.Request{Statement: statement, Now: req.Now.UnixNano(), Params: req.Params, User: tenant.Name, Session: req.Session,
-				Source: c, Weighted: weighted, Derived: derived, Memory: e.memory, MaxRows: MaxRows})
+				Source: c, Weighted: weighted, Derived: derived, Options: req.options, ByBytes: byBytes, Memory: e.memory, MaxRows: MaxRows})
 		})
+		if r, again := errors.AsType[*replan](err); again {
+			byBytes = maps.Clone(byBytes) // A scan that was given up may still read it.
+			byBytes[r.dataset] = slices.Concat(byBytes[r.dataset], r.byBytes)
+			continue
+		}
+		restarts++
 		isRedefined := func(name string) bool {
 			return n.refusedAsRedefined(ctx, tenant, name, assumed[name], err, readTimeout)
 		}
@@ -193,6 +203,9 @@ func (c *composite) scan(ctx context.Context, scan relational.Scan) (*relational
 	req := c.request
 	req.SQL, req.fragment, req.Params, req.within, req.onePass = "", scan.Fragment, scan.Params, c, scan.Rows
 	req.Unweighted, req.definitions = !scan.Weighted, nil
+	if fields := c.byBytes[scan.Dataset]; fields != nil {
+		req.options = req.options.With(sql.Map(fields, sql.BytesOption)...)
+	}
 	start := time.Now()
 	answer, err := c.node.query(ctx, c.tenant, req, c.req.ReadTimeout)
 	if err != nil {

@@ -123,11 +123,17 @@ func (n *Node) listDerived(id shard.DatasetID, reply *leaf.Reply) {
 
 // query answers a statement, or one scan of a composite one.
 func (n *Node) query(ctx context.Context, tenant Tenant, req Request, readTimeout time.Duration) (*Answer, error) {
-	for range maxResolutions {
+	for tries := 0; tries < maxResolutions; {
 		answer, dataset, err := n.queryAsDefined(ctx, tenant, &req, readTimeout)
 		if err == nil {
 			return answer, nil
 		}
+		// Each replan adds options, of which there are only so many. A change of order is for the whole of a composite statement.
+		if r, again := errors.AsType[*replan](err); again && (req.within == nil || r.byBytes == nil) {
+			req.options = r.addTo(req.options)
+			continue
+		}
+		tries++
 		if !errors.Is(err, errRedefined) && (req.within != nil || !n.refusedAsRedefined(ctx, tenant, dataset, req.definitions, err, readTimeout)) {
 			return nil, err
 		}

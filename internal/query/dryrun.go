@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -33,7 +34,11 @@ type DryRun struct {
 	Timeout  time.Duration
 	// InDoubt counts only the matches that PostgreSQL may keep.
 	InDoubt bool `json:",omitempty"`
+	// Dialect is the one that the delete would be stored in. c1638c7 sends none, and stores sql.DialectTyped.
+	Dialect uint8 `json:",omitempty"`
 }
+
+func (d *DryRun) dialect() sql.Dialect { return cmp.Or(sql.Dialect(d.Dialect), sql.DialectTyped) }
 
 // Matches is the reply to a DryRun.
 type Matches struct {

@@ -283,7 +283,7 @@ func (e *execution) shapeOf(reply *leaf.Reply) engine.Shape {
 	shape.TypeOf = func(field string) value.Type {
 		types := reply.Contents.Fields[field]
 		if i := slices.Index(e.plan.Named, field); i >= 0 && i < len(reply.Known) {
-			types |= reply.Known[i] &^ shard.Miscased
+			types |= reply.Known[i] &^ (shard.Miscased | leaf.HasMembers)
 		}
 		return soleType[types]
 	}

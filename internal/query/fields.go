@@ -122,6 +122,7 @@ func (n *Node) knownFields(ctx context.Context, tenant Tenant, name string, read
 
 // noteKnown takes in a reply's Known.
 func (a *Answer) noteKnown(plan *sql.Plan, known []shard.Types) error {
+	known = sql.Map(known, func(types shard.Types) shard.Types { return types &^ leaf.HasMembers })
 	named := min(len(plan.Named), len(known))
 	if len(known) > named {
 		a.deciding = map[string]shard.Types{}
@@ -223,6 +224,7 @@ func (n *Node) anyEventHas(ctx context.Context, tenant Tenant, req Request, data
 	if err != nil {
 		return false, err
 	}
+	req.options = req.options.With(sql.ObjectOption(u.name)) // It is unlisted, so it may be one.
 	answer, err := n.resolveAndRun(ctx, tenant, req, statement, readTimeout)
 	if err != nil {
 		return false, err

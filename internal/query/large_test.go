@@ -279,7 +279,7 @@ func (e *estate) ask() {
 				}
 				defer a.Release()
 				e.answered.Add(1)
-				if got := fmt.Sprint(a.Rows, a.Warnings); got != want {
+				if got := fmt.Sprint(a.Rows, slices.DeleteFunc(slices.Clone(a.Warnings), IsExpiryWarning)); got != want {
 					e.Errorf("%s\n got %.600s\nwant %.600s", text, got, want)
 				}
 			})

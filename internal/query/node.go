@@ -221,6 +221,7 @@ type Node struct {
 	waits       *memo.Map[queryKind, time.Duration]
 	costClasses *memo.Map[queryKind, sched.CostClass]
 	unpruned    *memo.Map[queryKind, time.Time]
+	fieldHints  *memo.Map[shard.DatasetID, fieldHints]
 	// splitKinds has when each kind of query last ran out of memory.
 	splitKinds *memo.Map[queryKind, time.Time]
 }
@@ -260,6 +261,7 @@ func New(cfg Config, logger *slog.Logger, registry prometheus.Registerer) (*Node
 		spans:       memo.New[shard.DatasetID, uint32](maxGuesses),
 		waits:       memo.New[queryKind, time.Duration](maxGuesses),
 		costClasses: memo.New[queryKind, sched.CostClass](maxGuesses),
+		fieldHints:  memo.New[shard.DatasetID, fieldHints](maxGuesses),
 		unpruned:    memo.New[queryKind, time.Time](maxGuesses),
 		splitKinds:  memo.New[queryKind, time.Time](maxGuesses),
 		rowsPerNode: spread.DefaultRowsPerNode,

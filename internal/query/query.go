@@ -40,6 +40,7 @@ func (n *Node) Query(ctx context.Context, tenant Tenant, req Request) (answer *A
 	start := time.Now()
 	listed, end := n.queries.Begin(ctx, tenant.ID, req.SQL)
 	defer func() { end(err) }()
+	req.options = optionsOf(&req)
 	text := textKeyOf(tenant.ID, req.SQL)
 	priority, warnings := n.priorityOf(&tenant, &req, text)
 	err = n.admit(admit.WithPriority(listed, priority), tenant, req.Timeout, !req.NoResultCache && !req.UntilNow, func(ctx context.Context, readTimeout time.Duration) error {
@@ -137,7 +138,7 @@ func (n *Node) run(ctx context.Context, tenant Tenant, req Request, statement *p
 	if req.definitions != nil {
 		defined = req.definitions.forRequest(&req).With(resolved)
 	}
-	plan, err := n.bind(ctx, tenant.ID, statement.Resolve(defined), at.UnixNano(), req.Params)
+	plan, err := n.bind(ctx, tenant.ID, statement.Resolve(req.options.Over(defined)), at.UnixNano(), req.Params)
 	if err != nil {
 		return nil, err
 	}
@@ -162,10 +163,14 @@ func (n *Node) runPlan(ctx context.Context, tenant Tenant, req Request, plan *sq
 		return nil, err
 	}
 	kind := kindOf(tenant.ID, plan, req.NoResultCache)
+	hints, _ := n.fieldHints.Get(kind.dataset)
+	if err := missingOptions(plan, req.options, hints); err != nil {
+		return nil, err
+	}
 	usual, _ := n.waits.Get(kind)
 	whole := leaf.Request{
 		Op: leaf.Scan, Dataset: kind.dataset, ReadTimeout: readTimeout, Usual: usual,
-		SQL: req.SQL, Fragment: req.fragment, Resolved: resolved, Params: req.Params, Now: plan.Now, Round: req.Round,
+		SQL: req.SQL, Fragment: req.fragment, Resolved: req.options.Over(resolved), Params: req.Params, Now: plan.Now, Round: req.Round,
 		MemoryBytes: cmp.Or(tenant.Limits.Get(quota.QueryMemoryBytes), n.queryMemory), NoResultCache: req.NoResultCache,
 	}
 	if req.foreseen {
@@ -264,7 +269,7 @@ func (e *execution) coordinate(ctx context.Context, kind queryKind, req Request)
 		return nil, sched.ErrBusy
 	}
 	if e.plan.Dataset == "" {
-		return e.answer(ctx, &leaf.Reply{})
+		return e.answer(ctx, &leaf.Reply{}, false)
 	}
 
 	if e.req.ListOnly && !e.cpu.TakeTurn() {
@@ -288,6 +293,9 @@ func (e *execution) coordinate(ctx context.Context, kind queryKind, req Request)
 		e.node.noteDefinitions(e.req.Dataset, reply.Home.Definitions)
 		return nil, errRedefined
 	}
+	if err := e.checkOptions(reply); err != nil {
+		return nil, err
+	}
 	switch {
 	case len(reply.Failed) == 0 && !e.req.ListOnly:
 		took := time.Since(start)
@@ -309,11 +317,11 @@ func (e *execution) coordinate(ctx context.Context, kind queryKind, req Request)
 			return nil, err
 		}
 	}
-	return e.answer(ctx, reply)
+	return e.answer(ctx, reply, req.within != nil)
 }
 
 // answer finishes the query from the reply for all of its shards.
-func (e *execution) answer(ctx context.Context, reply *leaf.Reply) (*Answer, error) {
+func (e *execution) answer(ctx context.Context, reply *leaf.Reply, inComposite bool) (*Answer, error) {
 	if reply.Result == nil {
 		slot := e.cpu.Slot()
 		if err := slot.Acquire(ctx); err != nil {
@@ -325,7 +333,7 @@ func (e *execution) answer(ctx context.Context, reply *leaf.Reply) (*Answer, err
 		}
 	}
 	result := reply.Result
-	if err := e.plan.Refusal(result.Raised); err != nil {
+	if err := cmp.Or(checkOrder(e.plan, result, inComposite), e.plan.Refusal(result.Raised)); err != nil {
 		return nil, err
 	}
 	a := &Answer{

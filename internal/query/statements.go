@@ -2,6 +2,8 @@ package query
 
 import (
 	"context"
+	"maps"
+	"slices"
 
 	"github.com/lanternwatch/shardlog/internal/query/leaf"
 	"github.com/lanternwatch/shardlog/internal/relational"
@@ -16,24 +18,36 @@ type source struct {
 	tenant   TenantID
 	text     string
 	fragment parse.Fragment
+	options  sql.Options
 }
 
-func (r *Request) source(tenant TenantID) source { return source{tenant, r.SQL, r.fragment} }
+func (r *Request) source(tenant TenantID) source { return source{tenant, r.SQL, r.fragment, r.options} }
 
 type statementKey struct {
 	tenant     TenantID
 	template   string
 	isFragment bool
+	options    string
 	// datasets is set only for the plan of a composite statement.
 	datasets string
 }
 
 func (s source) template() (parse.Template, statementKey) {
 	if s.fragment.Code != "" {
-		return s.fragment.Template(), statementKey{tenant: s.tenant, template: s.fragment.Code, isFragment: true}
+		return s.fragment.Template(), statementKey{tenant: s.tenant, template: s.fragment.Code, isFragment: true, options: keyOfOptions(s.options)}
 	}
 	template := parse.TemplateOf(s.text)
-	return template, statementKey{tenant: s.tenant, template: template.Text}
+	return template, statementKey{tenant: s.tenant, template: template.Text, options: keyOfOptions(s.options)}
+}
+
+func keyOfOptions(options sql.Options) (key string) {
+	if len(options) == 0 {
+		return ""
+	}
+	for _, name := range slices.Sorted(maps.Keys(options)) {
+		key += name + "\x00" + options[name]
+	}
+	return key
 }
 
 // keptStatement is what is kept for a template. Both are nil if it has come only once.
@@ -51,7 +65,7 @@ const statementBytesPerChar = 40
 
 // plan plans the query of a request from its coordinator.
 func (n *Node) plan(ctx context.Context, req *leaf.Request) (*sql.Plan, error) {
-	from := source{req.Dataset.Tenant, req.SQL, req.Fragment}
+	from := source{req.Dataset.Tenant, req.SQL, req.Fragment, sql.OptionsIn(req.Resolved)}
 	if sliding, template := n.sliding(from); sliding != nil && !parse.HasDefinitions(req.Resolved) {
 		if plan := sliding.At(req.Now, template); plan != nil {
 			return plan, nil
@@ -131,7 +145,7 @@ func (n *Node) parseOrRecall(from source, m *sql.Meter) (_ *parse.Statement, err
 		return statement, nil
 	}
 	if kept.sliding == nil && !relational.Needed(statement) {
-		if sliding := planner.NewSliding(statement, m); sliding != nil && sliding.Bytes() <= maxSlidingBytes {
+		if sliding := planner.NewSliding(statement.Resolve(from.options), m); sliding != nil && sliding.Bytes() <= maxSlidingBytes {
 			kept = keptStatement{sliding: sliding}
 		}
 	}

@@ -62,6 +62,7 @@ func newBinder(x *execution) *binder {
 		visible: map[*parse.Scope]namespace{}, subqueries: map[*pg.SubLink]*subquery{}}
 	b.planning = sql.NewPlanningMeter(x.ctx, x.reserve)
 	b.compiler = bind.NewRowCompiler(b.planning, x.Now, x.Params, func(n *pg.Node) *sql.Expr { return b.variableOf(n).slot }, b.typeForLiteral, b.filledFrom)
+	b.compiler.SetOptions(x.Options)
 	return b
 }
 

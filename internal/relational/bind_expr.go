@@ -76,6 +76,9 @@ func (c clause) expr(node *pg.Node) *pg.Node {
 		if n.AExpr.Lexpr.GetRowExpr() != nil {
 			return c.rowComparison(n.AExpr)
 		}
+		if shown := c.timesAsShown(n.AExpr); shown != nil {
+			return shown
+		}
 		if edited := c.editedObject(n.AExpr); edited != nil {
 			return edited
 		}
@@ -164,6 +167,26 @@ func (c clause) aggregate(name string, node *pg.Node) *pg.Node {
 	return s.intern(&s.q.aggregates, bound, func() *variable { return c.variableLike(c.describe(bound), bound) })
 }
 
+// timesAsShown binds a comparison between two columns of times, one of which is from a list, with sql.MicrosecondTimes.
+// Such times have been read back, as constants have. It returns nil for any other expression.
+func (c clause) timesAsShown(e *pg.A_Expr) *pg.Node {
+	symbol := parse.LastName(e.Name)
+	if !c.Options.Has(sql.MicrosecondTimes) || e.Kind != pg.A_Expr_Kind_AEXPR_OP || e.Lexpr.GetColumnRef() == nil || e.Rexpr.GetColumnRef() == nil ||
+		!slices.Contains(sql.Symbols[sql.OpEq:sql.OpGe+1], symbol) {
+		return nil
+	}
+	sides := []*pg.Node{c.expr(e.Lexpr), c.expr(e.Rexpr)}
+	isListed := func(side *pg.Node) bool { return c.variableOf(side) != nil && c.variableOf(side).isListed }
+	isOther := func(side *pg.Node) bool {
+		return c.typed(side).Type != value.TypeTime || c.typed(side).Declared.Kind == sql.Date
+	}
+	if isListed(sides[0]) == isListed(sides[1]) || slices.ContainsFunc(sides, isOther) {
+		return nil
+	}
+	unit := pg.MakeAConstStrNode("microsecond", 0)
+	return operatorNode(symbol, functionNode("date_trunc", unit, sides[0]), functionNode("date_trunc", unit, sides[1]))
+}
+
 // wholeRow returns the relation that t.* stands for, or a bare t that is no column. Otherwise it returns nil.
 func (c clause) wholeRow(node *pg.Node) *relation {
 	name := c.names.Name(node.GetColumnRef())
@@ -173,7 +196,14 @@ func (c clause) wholeRow(node *pg.Node) *relation {
 	} else if !name.Star || len(name.Parts) != 2 {
 		return nil
 	}
-	if item == nil || at != c.scope || name.Bare && c.chooseKnown(c.visible[at].entries, name.Column, true) != nil {
+	if item == nil || at != c.scope {
+		return nil
+	}
+	// A column of that name comes first. Where a dataset has too many fields to list, only the listed ones count.
+	columns := slices.DeleteFunc(c.candidates(c.visible[at].entries, name.Column), func(e entry) bool {
+		return e.table != nil && name.Bare && !c.listsField(e.table, name.Column) && !c.hasObject(e.table, name.Column)
+	})
+	if name.Bare && len(columns) > 0 {
 		return nil
 	}
 	return c.relation(item, at)
@@ -182,7 +212,7 @@ func (c clause) wholeRow(node *pg.Node) *relation {
 // anyEvent returns, for count(t.*) of a dataset, a column that is NULL just where an outer join found no event.
 func (c clause) anyEvent(node *pg.Node) *pg.Node {
 	r := c.wholeRow(node)
-	if r == nil || len(r.entries) == 0 || r.entries[0].table == nil {
+	if !r.isDataset() {
 		return nil
 	}
 	return c.fieldVariable(r.entries[0].table, sql.TimeField).node
@@ -191,6 +221,9 @@ func (c clause) anyEvent(node *pg.Node) *pg.Node {
 // exprOrRow is expr, but takes a whole row for the JSON object of its columns.
 func (c clause) exprOrRow(node *pg.Node) *pg.Node {
 	r := c.wholeRow(node)
+	if r.isDataset() {
+		return functionNode(bind.EventFunction, c.fieldVariable(r.entries[0].table, sql.TimeField).node)
+	}
 	if r == nil || c.visible[c.scope].hasOuterJoin { // A row that an outer join left NULL can't be told from a row of NULLs.
 		return c.expr(node)
 	}
@@ -198,7 +231,16 @@ func (c clause) exprOrRow(node *pg.Node) *pg.Node {
 	for _, column := range c.expand(r.entries) {
 		members = append(members, pg.MakeAConstStrNode(column.name, 0), column.node)
 	}
-	return functionNode("jsonb_build_object", members...)
+	return objectNode(members)
+}
+
+// objectNode is jsonb_build_object for any number of keys and values.
+func objectNode(members []*pg.Node) *pg.Node {
+	if len(members) <= bind.MaxArguments {
+		return functionNode("jsonb_build_object", members...)
+	}
+	half := len(members) / 4 * 2
+	return operatorNode("||", objectNode(members[:half]), objectNode(members[half:]))
 }
 
 // rowKey returns a string that is the same for two rows just if they are not distinct.

@@ -73,7 +73,7 @@ func (b *binder) catalogTable(ref *pg.RangeVar) (*joinSet, []entry) {
 			like = nullArrayNode(c.Type)
 		}
 		v := b.variableLike(c.Name, like)
-		v.count = c.Type == "int8" && !c.Array
+		v.count, v.namesProcedure = c.Type == "int8" && !c.Array, c.NamesProcedure
 		s.vars, columns = append(s.vars, v), append(columns, entry{name: c.Name, node: v.node})
 	}
 	b.catalogTables++
@@ -137,6 +137,13 @@ func (c clause) catalogExpr(node *pg.Node) *pg.Node {
 			return nullNode()
 		}
 	}
+	if comparison := node.GetAExpr(); c.catalogTables > 0 && comparison.GetKind() == pg.A_Expr_Kind_AEXPR_OP && c.comparesProcedure(comparison) {
+		left, right := c.expr(comparison.Lexpr), c.expr(comparison.Rexpr)
+		if c.typed(left).Type == value.TypeNumber || c.typed(right).Type == value.TypeNumber {
+			left, right = c.asOID(left), c.asOID(right)
+		}
+		return operatorNode(parse.LastName(comparison.Name), left, right)
+	}
 	if !isCatalogExpr(node) {
 		return nil
 	}
@@ -152,6 +159,9 @@ func (c clause) catalogExpr(node *pg.Node) *pg.Node {
 		refuse(`a cast to "char" is supported only over the catalog: use left(x, 1)`)
 	}
 	if name == "" {
+		if plainTypes[parse.LastName(cast.TypeName.Names)] == "int8" {
+			arg = c.asOID(arg)
+		}
 		plain := castNode(arg, plainTypes[parse.LastName(cast.TypeName.Names)])
 		plain.GetTypeCast().TypeName.ArrayBounds = cast.TypeName.ArrayBounds
 		return plain
@@ -164,6 +174,26 @@ func (c clause) catalogExpr(node *pg.Node) *pg.Node {
 		arg = castNode(arg, "text")
 	}
 	return c.systemFunction(name, []*pg.Node{arg})
+}
+
+// comparesProcedure reports whether a side of an operator is a column of pg_type that names a procedure.
+func (c clause) comparesProcedure(e *pg.A_Expr) bool {
+	return e.Lexpr != nil && slices.ContainsFunc([]*pg.Node{e.Lexpr, e.Rexpr}, func(side *pg.Node) bool {
+		return side.GetColumnRef() != nil && strings.HasPrefix(c.names.Name(side.GetColumnRef()).Column, "typ") && c.namesProcedure(c.expr(side))
+	})
+}
+
+func (b *binder) namesProcedure(node *pg.Node) bool {
+	v := b.variableOf(node)
+	return v != nil && v.namesProcedure
+}
+
+// asOID returns the OID of a column that names a procedure, and any other expression as it is.
+func (b *binder) asOID(node *pg.Node) *pg.Node {
+	if b.namesProcedure(node) {
+		return b.systemFunction(catalog.ProcedureOID, []*pg.Node{node})
+	}
+	return node
 }
 
 // systemExpressions has a parsed SELECT of each system function that has been used.

@@ -19,6 +19,10 @@ type variable struct {
 	like []*sql.Expr
 	// count says that its values are counts or ranks.
 	count bool
+	// isListed says that it is a column of VALUES or of unnest, which is how a client sends a list.
+	isListed bool
+	// namesProcedure is as in catalog.Column.
+	namesProcedure bool
 
 	// def computes it, if it is a key, an aggregate, a window call or an output.
 	def *pg.Node

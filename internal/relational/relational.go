@@ -21,11 +21,13 @@
 package relational
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -132,6 +134,9 @@ type Request struct {
 	Weighted []string
 	// Derived has the expressions of each dataset's derived fields. A Kept needs the same of these too.
 	Derived map[string]map[string]*sql.Expr
+	// Options apply to what is computed above the scans. ByBytes has each dataset's fields that have sql.BytesOption. A Kept needs the same of both.
+	Options sql.Options
+	ByBytes map[string][]string
 	// Kept, if set, must be shared only by requests of one tenant, whose texts have one parse.Template.
 	Kept *Kept
 }
@@ -278,10 +283,20 @@ func Needed(s *parse.Statement) bool {
 			return len(tree.FromClause) == 0 && parse.LastName(n.ColumnRef.Fields) == "user"
 		case *pg.Node_FuncCall:
 			name := parse.LastName(n.FuncCall.Funcname)
-			return n.FuncCall.Over != nil || setFunctions[name] != nil || catalog.Function(name) != "" || name == setConfig
+			return n.FuncCall.Over != nil || setFunctions[name] != nil || catalog.Function(name) != "" || name == setConfig ||
+				strings.Contains(name, "json") && slices.ContainsFunc(n.FuncCall.Args, func(arg *pg.Node) bool { return mayBeWholeRow(s, arg) })
 		}
 		return isCatalogExpr(node)
 	})
+}
+
+// mayBeWholeRow reports whether an expression is t or t.*, where t names the dataset of a statement that reads only one.
+func mayBeWholeRow(s *parse.Statement, node *pg.Node) bool {
+	if node.GetColumnRef() == nil || s.Dataset == "" {
+		return false
+	}
+	name := s.Name(node.GetColumnRef())
+	return name.Star || name.Bare && name.Column == cmp.Or(s.Alias, s.Dataset)
 }
 
 // MayBePartial reports whether a statement can be answered from some of its

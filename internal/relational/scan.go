@@ -182,7 +182,23 @@ func (p *planner) pushIntoSet(j *joinSet, nodes []*pg.Node, nullable bool) []*pg
 
 // pushOperands is pushSubexpressions for a node that must itself stay, such as an aggregate.
 func (p *planner) pushOperands(j *joinSet, node *pg.Node) *pg.Node {
+	if call := node.GetFuncCall(); parse.LastName(call.GetFuncname()) == "count" && !call.AggDistinct && len(call.Args) == 1 {
+		node = callNode(&pg.FuncCall{Funcname: call.Funcname, Args: []*pg.Node{p.orObject(call.Args[0])}, AggOrder: call.AggOrder, AggFilter: call.AggFilter, Over: call.Over})
+	}
 	return mapChildren(node, func(operand *pg.Node) *pg.Node { return p.pushSubexpressions(j, []*pg.Node{operand})[0] })
+}
+
+// orObject returns typeof for a field, and any other node as it is. A scan gives NULL for a field that is an object, but not for its type.
+func (p *planner) orObject(node *pg.Node) *pg.Node {
+	if p.isField(node) {
+		return functionNode("typeof", node)
+	}
+	return node
+}
+
+func (p *planner) isTypeOfField(node *pg.Node) bool {
+	call := node.GetFuncCall()
+	return parse.LastName(call.GetFuncname()) == "typeof" && len(call.Args) == 1 && p.isField(call.Args[0])
 }
 
 // pushArguments is pushSubexpressions for the arguments of the functions among the items.
@@ -203,7 +219,10 @@ func (p *planner) pushInto(t *table, root *pg.Node, nullable bool) *pg.Node {
 			return n
 		}
 		isSubquery := func(n *pg.Node) bool { return n.GetSubPlan() != nil }
-		if !isValue(n) || n.GetAArrayExpr() != nil || !read.within(setOf(t.vars...)) || p.contains(n, isSubquery) || nullable && !p.isObjectPath(n) {
+		if !isValue(n) || n.GetAArrayExpr() != nil || !read.within(setOf(t.vars...)) || p.contains(n, isSubquery) || nullable && !p.isObjectPath(n) && !p.isTypeOfField(n) {
+			if test := n.GetNullTest(); test != nil && read.within(setOf(t.vars...)) && p.isField(test.Arg) {
+				return mapChildren(n, func(field *pg.Node) *pg.Node { return p.pushInto(t, p.orObject(field), nullable) })
+			}
 			if parse.LastName(n.GetFuncCall().GetFuncname()) == bind.TryFunction {
 				return n // A part of it that went into the scan would warn there.
 			}

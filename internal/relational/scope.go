@@ -33,6 +33,10 @@ type relation struct {
 	bare bool
 }
 
+func (r *relation) isDataset() bool {
+	return r != nil && len(r.entries) == 1 && r.entries[0].table != nil
+}
+
 // namespace is what part of a FROM clause makes visible.
 type namespace struct {
 	relations    []relation
@@ -60,17 +64,23 @@ func (b *binder) fieldVariable(t *table, name string) *variable {
 			like = append(like, derived)
 		}
 		v = b.newVariable(name, like...)
+		v.slot.ByBytes = slices.Contains(b.ByBytes[t.dataset], name)
 		v.like = nil // Those are over fields, and not over variables.
 		v.table, t.byName[name], t.vars = t, v, append(t.vars, v)
 	}
 	return v
 }
 
-func (b *binder) hasField(t *table, name string) bool {
+func (b *binder) listsField(t *table, name string) bool {
 	if name == sql.TimeField {
 		return true
 	}
-	_, known := b.fieldsOf(t.dataset)[name]
+	_, listed := b.fieldsOf(t.dataset)[name]
+	return listed
+}
+
+func (b *binder) hasField(t *table, name string) bool {
+	known := b.listsField(t, name)
 	if !known && b.described[t.dataset].FieldsTruncated {
 		refuse("the dataset %q has too many fields to tell whether %q is one; give each table an alias and write it before the column's name, "+
 			"and group by expressions and not by their aliases", t.dataset, name)

@@ -19,9 +19,9 @@ const (
 	ByContent
 )
 
-// Collation is ByText for what a cast or a function has made text.
+// Collation is ByText for what a cast or a function has made text, and for a field that has lookalikes.
 func (e *Expr) Collation() Collation {
-	if e.MayHoldArray() || e.OfField {
+	if (e.MayHoldArray() || e.OfField) && !e.ByBytes {
 		return ByContent
 	}
 	return ByText
@@ -152,14 +152,13 @@ func writtenAlike(a, b string) bool {
 
 // misordering returns the warnings for two strings that e has compared as text, and that ByContent would give the opposite result.
 func (e *Expr) misordering(a, b value.Value) Warnings {
+	if e.Args[0].ByBytes || e.Args[1].ByBytes {
+		return 0
+	}
 	shared, ofFields := ContentOf(a)&ContentOf(b), e.Args[0].Type == tAny && e.Args[1].Type == tAny
 	return TimesAsStrings.When(shared == timeText) | misordered.When(ofFields && shared != 0)
 }
 
-// ContentOrder compares two times or two arrays by ByContent, and any other two strings as text.
-var ContentOrder = &Function{Params: takes(value.TypeString, value.TypeString), Result: value.TypeNumber, Eval: func(a, b, _ value.Value) value.Value {
-	if ContentOf(a) != ContentOf(b) {
-		return value.Int(int64(ByText.Order(a, b)))
-	}
-	return value.Int(int64(ByContent.Order(a, b)))
-}}
+// ContentOrder compares two strings by OrderOfPair.
+var ContentOrder = &Function{Params: takes(value.TypeString, value.TypeString), Result: value.TypeNumber,
+	Eval: func(a, b, _ value.Value) value.Value { return value.Int(int64(OrderOfPair(a, b))) }}

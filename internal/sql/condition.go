@@ -1,6 +1,10 @@
 package sql
 
-import "fmt"
+import (
+	"fmt"
+
+	"github.com/lanternwatch/shardlog/internal/base/value"
+)
 
 // Condition is a delete's WHERE. It matches an event whose time is in Range
 // and for which Filter is nil or true. It is immutable.
@@ -18,6 +22,8 @@ type Condition struct {
 	// Named are all the fields that the text names, TimeField aside, even those
 	// that were simplified away. They are sorted.
 	Named []string
+	// TypeTested are those of Named in which IS NULL or typeof would see an object.
+	TypeTested []string
 	// Uses says which types the text expects of those fields.
 	Uses []FieldUse
 	// ComparedQuotient, if set, is a quotient by an integer literal that is compared, and that its writer may have expected to truncate.
@@ -50,14 +56,39 @@ type Doubts struct {
 	Objects []string
 }
 
+// Any reports whether anything could.
+func (d Doubts) Any() bool { return d.Values || d.Objects != nil }
+
 // OnlyInDoubt, among a statement's resolved names, narrows its WHERE to such events.
 const OnlyInDoubt = "\x00only in doubt"
 
-// UnlessWarned is true if its argument is, and raised no warning. Expr.eval computes it.
-var UnlessWarned = &Function{Params: takes(tBool), Result: tBool, AcceptsNull: true}
+// UnlessWarned is true if its argument is, and raised no warning.
+var UnlessWarned = &Function{Params: takes(tBool), Result: tBool, AcceptsNull: true, EvalLazily: unlessWarned}
+
+func unlessWarned(arg *Expr, row []value.Value, w *Warnings, m *Meter) value.Value {
+	var raised Warnings
+	holds := arg.eval(row, &raised, m).Bool()
+	*w |= raised
+	return value.Bool(holds && raised == 0)
+}
+
+// QuietlyUnlessWarned is UnlessWarned for a delete's guard. It passes no warning on, so that no event can make the delete fail.
+var QuietlyUnlessWarned = &Function{Params: takes(tBool), Result: tBool, AcceptsNull: true,
+	EvalLazily: func(arg *Expr, row []value.Value, _ *Warnings, m *Meter) value.Value {
+		return unlessWarned(arg, row, new(Warnings), m)
+	}}
 
 // NoResult is raised in a delete's guard by a value that would refuse a query.
 const NoResult = overflow
 
-// IfComputed is NULL if its argument raised NoResult, and otherwise that argument. Expr.eval computes it.
-var IfComputed = &Function{Params: takes(tBool), Result: tBool, AcceptsNull: true}
+// IfComputed is NULL if its argument raised NoResult, and otherwise that argument.
+var IfComputed = &Function{Params: takes(tBool), Result: tBool, AcceptsNull: true,
+	EvalLazily: func(arg *Expr, row []value.Value, w *Warnings, m *Meter) value.Value {
+		var raised Warnings
+		v := arg.eval(row, &raised, m)
+		*w |= raised
+		if raised&NoResult != 0 {
+			return value.Null
+		}
+		return v
+	}}

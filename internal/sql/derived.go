@@ -27,6 +27,8 @@ const (
 	DerivedHasMembers DerivedKind = 'm'
 	// DerivedMatch is true if any of the event's strings matches the words.Term in Argument.
 	DerivedMatch DerivedKind = 'w'
+	// DerivedEvent is the object of all of the event's fields but its time. It has no Argument.
+	DerivedEvent DerivedKind = 'e'
 )
 
 // DerivedMark begins the name of every Derived. It is not UTF-8, as the names of fields are.
@@ -42,9 +44,12 @@ func DerivedOf(name string) (Derived, bool) {
 	return Derived{DerivedKind(name[1]), name[2:]}, true
 }
 
+// ReadsAnyField reports whether d may read any of an event's fields, and not only those under one name.
+func (d Derived) ReadsAnyField() bool { return d.Kind == DerivedMatch || d.Kind == DerivedEvent }
+
 // String is how d appears in an expression.
 func (d Derived) String() string {
-	function := map[DerivedKind]string{DerivedObject: "members", DerivedHasMembers: "has_members", DerivedMatch: "any_match"}[d.Kind]
+	function := map[DerivedKind]string{DerivedObject: "members", DerivedHasMembers: "has_members", DerivedMatch: "any_match", DerivedEvent: "event"}[d.Kind]
 	return function + "(" + Literal(value.String(d.Argument)) + ")"
 }
 
@@ -57,9 +62,9 @@ type Member struct {
 	Value value.Value
 }
 
-// ObjectOf puts a flattened object together again, as the value of a DerivedObject.
-// members must be sorted by name. It raises TooLarge if the object is.
-func ObjectOf(members []Member, w *Warnings) value.Value {
+// ObjectOf returns the value of a DerivedObject, which is a flattened object put together again, or of a DerivedEvent,
+// whose keys keep their dots. members must be sorted by name. It raises TooLarge if the object is.
+func (d Derived) ObjectOf(members []Member, w *Warnings) value.Value {
 	if len(members) == 0 {
 		return value.Null
 	}
@@ -69,7 +74,7 @@ func ObjectOf(members []Member, w *Warnings) value.Value {
 	}
 	var object string
 	if size <= jsontext.MaxBytes {
-		object = nest(members, w)
+		object = nest(members, d.Kind == DerivedEvent, w)
 	}
 	if object == "" || len(object) > jsontext.MaxBytes {
 		*w |= TooLarge
@@ -78,15 +83,15 @@ func ObjectOf(members []Member, w *Warnings) value.Value {
 	return value.String(object)
 }
 
-// nest changes the members' names.
-func nest(members []Member, w *Warnings) string {
+// nest changes the members' names, unless it keeps them flat.
+func nest(members []Member, flat bool, w *Warnings) string {
 	var pairs []jsontext.Pair
 	scalars := map[string]bool{}
 	for len(members) > 0 {
 		first := members[0]
 		key, _, isNested := strings.Cut(first.Name, ".")
 		// An event can have both a and a.b. The second must then keep its dot.
-		if !isNested || scalars[key] {
+		if flat || !isNested || scalars[key] {
 			text, trouble := FieldToJSON(first.Value)
 			if trouble != NoProblem {
 				*w |= TooLarge
@@ -100,7 +105,7 @@ func nest(members []Member, w *Warnings) string {
 		for ; n < len(members) && strings.HasPrefix(members[n].Name, first.Name[:len(key)+1]); n++ {
 			members[n].Name = members[n].Name[len(key)+1:]
 		}
-		pairs, members = append(pairs, jsontext.Pair{Key: key, Value: nest(members[:n], w)}), members[n:]
+		pairs, members = append(pairs, jsontext.Pair{Key: key, Value: nest(members[:n], false, w)}), members[n:]
 	}
 	return jsontext.ObjectOf(pairs)
 }

@@ -31,7 +31,11 @@ const (
 	// DialectTyped reads a quoted literal as a uuid beside one, and as a time beside a field's
 	// string that holds one. It keeps integers past uint64 exact: builder.textual marks each difference.
 	DialectTyped Dialect = 5
+	// DialectObjects has IS NULL and typeof see a field that is an object, rounds a float in to_timestamp to a
+	// microsecond, and spares the events in doubt unless a delete is forced. It compares lookalikes by bytes in greatest
+	// and least, and gives array_replace's quoted literal the elements' type. builder.beforeObjects marks each difference.
+	DialectObjects Dialect = 6
 
-	// CurrentDialect is that of queries and of new deletes.
-	CurrentDialect = DialectTyped
+	// CurrentDialect is that of queries, and of new deletes from cluster version 4.
+	CurrentDialect = DialectObjects
 )

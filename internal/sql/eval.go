@@ -58,21 +58,6 @@ func (e *Expr) eval(row []value.Value, w *Warnings, m *Meter) value.Value {
 	if e.Fn != nil && e.Fn.EvalLazily != nil {
 		return e.Fn.EvalLazily(e.Args[0], row, w, m)
 	}
-	if e.Fn == UnlessWarned {
-		var raised Warnings
-		holds := e.Args[0].eval(row, &raised, m).Bool()
-		*w |= raised
-		return value.Bool(holds && raised == 0)
-	}
-	if e.Fn == IfComputed {
-		var raised Warnings
-		v := e.Args[0].eval(row, &raised, m)
-		*w |= raised
-		if raised&NoResult != 0 {
-			return value.Null
-		}
-		return v
-	}
 	var args [3]value.Value
 	if !e.evalArgs(args[:], row, w, m) {
 		return value.Null

@@ -34,7 +34,7 @@ func TestTheParserIsKeptFromTextsThatMultiply(t *testing.T) {
 			errs := map[string]error{}
 			_, errs["a query"] = parse.Query("SELECT 1 FROM d WHERE " + where)
 			_, errs["EXPLAIN"] = parse.Query("EXPLAIN DELETE FROM d WHERE " + where)
-			_, errs["a delete"] = planner.NewCondition(context.Background(), where, nil)
+			_, errs["a delete"] = planner.NewCondition(context.Background(), sql.CurrentDialect, where, nil)
 			_, errs["COPY"] = parse.UtilityOf("COPY d FROM STDIN WHERE " + where)
 			_, errs["a rule"] = inspect.UntilNow("SELECT 1 FROM d WHERE " + where)
 			for door, err := range errs {
@@ -75,7 +75,7 @@ func TestPatternsAreBoundedInGroupsAndClasses(t *testing.T) {
 			t.Errorf("%.40s: %.200v", expression, err)
 		}
 	}
-	if _, err := planner.NewCondition(context.Background(), "s = substring('aaa' FROM '"+groups+"')", nil); err == nil {
+	if _, err := planner.NewCondition(context.Background(), sql.CurrentDialect, "s = substring('aaa' FROM '"+groups+"')", nil); err == nil {
 		t.Error("a delete's constant was matched")
 	}
 	if _, err := planner.Condition(sql.DialectOriginal, "substring(s FROM '"+groups+"') = ''", nil); err != nil {

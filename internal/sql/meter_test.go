@@ -94,7 +94,7 @@ func TestPlanningIsCharged(t *testing.T) {
 	if _, err := planner.Plan(statement, sql.NewPlanningMeter(context.Background(), func(int64) error { return full }), 0); err != full {
 		t.Errorf("planning without memory: %v", err)
 	}
-	if _, err := planner.NewCondition(context.Background(), costly, nil); err == nil {
+	if _, err := planner.NewCondition(context.Background(), sql.CurrentDialect, costly, nil); err == nil {
 		t.Error("a delete with costly constants was accepted")
 	}
 	for _, ordinary := range []string{
@@ -102,7 +102,7 @@ func TestPlanningIsCharged(t *testing.T) {
 		"s ~ '" + strings.Repeat(`user\d+@example\.com|`, 700) + "x'",
 		"s ~ '[a-f0-9]{1000}'",
 	} {
-		if _, err := planner.NewCondition(context.Background(), ordinary, nil); err != nil {
+		if _, err := planner.NewCondition(context.Background(), sql.CurrentDialect, ordinary, nil); err != nil {
 			t.Errorf("%.30s: %v", ordinary, err)
 		}
 	}

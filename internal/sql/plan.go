@@ -65,6 +65,10 @@ type Plan struct {
 	// CutKey is the first sort key, if that is a slot with a field's values and rows may be left out by it. See ChosenNumbers.
 	CutKey *Expr
 
+	Ordering Ordering
+	// Unlimited lifts the bounds on what an evaluation holds, for a query that checks a delete.
+	Unlimited bool
+
 	// Fingerprint is equal for two plans only if their scans compute the same
 	// from the same events. It leaves out Dataset and Range, so that a sliding
 	// window shares cached results. For a plan that is not Grouped it covers the

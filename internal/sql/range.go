@@ -93,3 +93,6 @@ func (r Range) Intersect(s Range) Range { return Range{max(r.Min, s.Min), min(r.
 
 // EventTimes are the times that an event can have: the years 1970 to 2261.
 var EventTimes = Range{0, 106651*value.Day - 1}
+
+// Microsecond is the precision of PostgreSQL's times, in nanoseconds.
+const Microsecond = 1000

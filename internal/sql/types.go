@@ -23,6 +23,9 @@ func AsksType(name string) bool { return strings.HasPrefix(name, TypeQuestion) }
 // FieldTypes gives the one type that a field has, or TypeAny if it has none or several.
 type FieldTypes func(field string) value.Type
 
+// UnknownTypes is the FieldTypes of a dataset of which nothing is known.
+func UnknownTypes(string) value.Type { return tAny }
+
 // Param is what a statement tells of one of its parameters.
 type Param struct {
 	Type value.Type
@@ -35,10 +38,12 @@ type Param struct {
 	Quoted bool
 	// Array is set if the parameter is an array, whose elements the rest describes.
 	Array bool
-	// WallClock is Date or Timestamp for a time that has no zone, and is otherwise Undeclared.
+	// WallClock is Date, Timestamp or TimeOfDay for a time that has no zone, and is otherwise Undeclared.
 	WallClock DeclaredKind
 	// JSON is JSON or JSONB for a value of that type, and is otherwise Undeclared.
 	JSON DeclaredKind
+	// UUID is set for a string that is one.
+	UUID bool
 	// Double is set for a number whose result depends on its being a double precision.
 	Double bool
 	// Example is a string that the parameter's cast accepts, if it does not accept all.

@@ -14,8 +14,8 @@ func WrongTypeWarning(where string) string {
 	return wrongType + " or out of range counted as NULL in " + where
 }
 
-// MayPassOver reports whether e is an operator that turns a value it cannot read into NULL.
-func (e *Expr) MayPassOver() bool { return e.Op == OpIn || e.Op == OpByType || e.Op > OpNot }
+// ObjectWarning has a %s for the field whose objects counted as NULL.
+const ObjectWarning = wrongType + " counted as NULL: the field %s is an object in some events. Name one of its members with a dot, or cast it to jsonb"
 
 const ruleAdvice = "A rule does not decide on values that it could not read. To read them, quote the constant or cast the field, " +
 	"as in success = 'false' or to_timestamp(created / 1000). To leave them out, put the expression in try(), " +

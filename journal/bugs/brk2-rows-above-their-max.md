@@ -1,9 +1,9 @@
 # BRK2: `a > (SELECT max(a) ...)` returned rows
 
-- Status: partly fixed: in a field that mixes times with other text of the same dates, or arrays with other text that begins with `[`, a sort, `min` or `max` may order the two kinds otherwise than `<` does
+- Status: fixed
 - Kind: wrong answer
 - Found by: a model's outside test of KN11's fix
-- Test: `TestAgainstPostgreSQL/orders_agree` in test/reference, `TestMaxOfMixedTextIsNotBelowAnyOfIt` in internal/sql (expected to fail)
+- Test: `TestAgainstPostgreSQL/orders_agree` in test/reference, `TestAFieldWithALookalikeIsOrderedByItsBytes` in internal/query
 - Cost: such a comparison parses each value, and skips no blocks
 
 ## How it showed
@@ -24,3 +24,7 @@ Two attempts at the rest failed:
 
 - Comparing a mixed pair as it sorts gave 1 row where PostgreSQL has 3, in `orders_agree`. Refusing where the two orders differ would refuse that query, which is answered rightly now.
 - Sorting a mixed pair by bytes failed `TestTimesAndArraysHaveOneOrderAmongText`. It makes the cycle above, for which there are no sort keys.
+
+## The rest
+
+No order can agree with both, so the field's values decide which one holds. A statement that orders a field and meets a lookalike in it starts again, with that field ordered by bytes everywhere. See [planning again](../planning-again.md).

@@ -1,8 +1,8 @@
 # RG6: Functions gave NULL where PostgreSQL has a result
 
-- Status: partly fixed: an event that is saved while a delete is checked can be missed, with a warning, or taken though it is in doubt; an attempt at the latter failed
+- Status: fixed from cluster version 4. An event that is saved while a delete is checked, and that would have refused it, is left as if it had come just after, and the reply says so
 - Kind: wrong answer
-- Test: `TestOnceWrong/RG6_NULL_for_want_of_a_result` in test/reference, `TestOnceWrong/RG6_deletes`, and `TestStoredDeletesKeepTheirGaps` and `TestADeleteTakesNoEventForWantOfAResult` in internal/sql, `TestADeleteTellsOfAnEventThatItsRehearsalMissed` in internal/api, `TestARepeatedDeleteTellsOfAnEventThatItCannotDecide` in test/contract; for what is left, `TestOpenDifferences` in internal/sql
+- Test: `TestOnceWrong/RG6_NULL_for_want_of_a_result` and `TestOnceWrong/RG6_deletes` in test/reference, `TestStoredDeletesKeepTheirGaps`, `TestADeleteTakesNoEventForWantOfAResult` and `TestAnUnforcedDeleteSparesAnEventInDoubt` in internal/sql, `TestADeleteTellsOfAnEventThatItsRehearsalMissed` in internal/api, `TestARepeatedDeleteTellsOfAnEventThatItCannotDecide` and `TestDeletesAreExactForLongValuesAndObjects` in test/contract
 - Cost: one such value refuses a query that used to count it as NULL. A new delete that casts a field to a time, reads one by a template, shifts or calls `to_hex` is run as a query before and after, so it needs a query node and must be counted within 20 s. Those functions check each value once more. Such a delete is bound twice, and evaluated twice for the events that match.
 - Format: dialect 5, which no release has, changed for those values
 
@@ -22,7 +22,7 @@ An event that was saved during the rehearsal was still NULL to the delete, so `d
 
 The caller was not told of an event that stayed so. Now the rehearsal is repeated once the delete is made, and if it fails the reply has a warning, which `shardlog delete` prints. On a real cluster under load, such an event lay below 13 of 78 deletes, and each of those warned. The rest were refused. A repeat under the delete's key is checked in the same way, so that the warning is not lost with a reply. It can't tell an event that came after the delete, and warns of that too.
 
-## What is left
+## What was left in dialect 5
 
 Such an event stays even if PostgreSQL would take it. It is concurrent with the delete, and the same delete or query is refused from then on.
 
@@ -40,3 +40,9 @@ The attempt was to store `surely` in the guard of a delete without `force`, with
 A delete is bound without the caveat for joined arrays. Why the same object was taken only some of the time was not traced, and a stored condition must have one result. It would also spare events that match, against promise 21. So it was dropped, though more work may save it.
 
 A delete that holds only if nothing was saved since would starve on a live dataset, and one that spares later batches needs blocks that are not merged across its position.
+
+## The second attempt
+
+Dialect 6 stores that guard. The first attempt bound it as a delete and the search as a query, so the two differed, as for joined arrays. Now one binder mode makes both (`builder.warns`): a delete's functions with a query's warnings. `day IS NULL` needs no guard at all, since it now sees the object. Why the first attempt took that object 5 times in 9 is still not known.
+
+The search is repeated once the delete is made. The spared events are still there to be found, so the reply can tell of them. The sender asked, by leaving out `force`, that no such event be taken, and is told that it was left.

@@ -63,7 +63,7 @@ func (f fixture) psqlCommands(t *testing.T) {
 		`\d`:                   "public|requests|table|acme\n",
 		`\dt+ req*`:            "public|requests|table|acme|permanent|heap|",
 		`\d requests`:          "time|timestamp with time zone||not null|\nbig|numeric|||\ncode|text|||\n",
-		`\d+ public.requests`:  "userId|text||||plain|||\n",
+		`\d+ public.requests`:  "userId|text||||extended|||\n",
 		`\l`:                   "acme|acme|UTF8|",
 		`\l+`:                  "pg_default",
 		`\dn+`:                 "public|acme|",

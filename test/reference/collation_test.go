@@ -92,6 +92,17 @@ func testOrdersAgree(t *testing.T, pair *Pair) {
 	pair.MustAgree(t, "SELECT id FROM dated1 WHERE s >= (SELECT s FROM dated0 WHERE id = 2)")
 	pair.MustAgree(t, "SELECT id FROM dated3 ORDER BY s LIMIT 1")
 
+	// BRK2.
+	load("lookalikes", "text", "2026-03-21 06:00:00", "2026-03-21 07 h", "2026-03-21T05:00", "2026-03-21T09:00+08:00", "[9]", "[10]", "[5 up")
+	for _, query := range []string{
+		"SELECT s FROM @ ORDER BY s", "SELECT id FROM @ ORDER BY s", "SELECT id FROM @ ORDER BY s DESC LIMIT 2", "SELECT min(s), max(s) FROM @",
+		"SELECT percentile_disc(0.4) WITHIN GROUP (ORDER BY s), string_agg(id::text, ',' ORDER BY s) FROM @",
+		"SELECT id FROM @ WHERE s BETWEEN (SELECT min(s) FROM @) AND (SELECT max(s) FROM @)", "SELECT id, rank() OVER (ORDER BY s) FROM @",
+		"SELECT a.id, b.id FROM @ a JOIN @ b ON a.s < b.s", "SELECT greatest(s, (SELECT s FROM @ WHERE id = 1)) FROM @",
+	} {
+		pair.MustAgree(t, strings.ReplaceAll(query, "@", "lookalikes"))
+	}
+
 	// BRK2 and BRK4.
 	times := []any{"2026-03-21T12:00:00Z", "2026-03-21T12:00:00.5Z", "2026-03-21T13:00:00+02:00"}
 	load("ranked_times", "timestamptz", times...)

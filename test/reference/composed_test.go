@@ -204,7 +204,7 @@ func testCompositions(t *testing.T, pair *Pair) {
 
 // deleteMustMatchItsDryRun evaluates a condition in both ways, for each event that the query is not refused for.
 func deleteMustMatchItsDryRun(t *testing.T, where string, events []Event) {
-	condition, err := planner.NewCondition(t.Context(), where, nil)
+	condition, err := planner.NewCondition(t.Context(), sql.CurrentDialect, where, nil)
 	if err != nil {
 		return
 	}

@@ -158,6 +158,21 @@ func testTypedParameters(t *testing.T, pair *Pair) {
 		{0, "1790000000.00099992752075195312", "to_timestamp($1) = '2026-09-21 14:13:20.001Z'"},                       // SND3: as asyncpg writes a float for a numeric
 		{0, "1790000000.00099992752075195312", "$1::float8 IS NULL OR to_timestamp($1) = '2026-09-21 14:13:20.001Z'"}, // PRQ2
 		{0, "1790000000.00099992752075195312", "to_timestamp(0) + make_interval(secs => $1) = '2026-09-21 14:13:20.001Z'"},
+		{0, "1790000000.00099992752075195312", "n * 0 + 1.5 < $1 AND to_timestamp($1) = '2026-09-21 14:13:20.001Z'"},
+		{0, "1790000000000.999755859375", "to_timestamp($1 / 1000.0)"},
+		{0, "1790000000000.9998", "to_timestamp((n * 0 + $1::float8) * 0.001)"}, // U4
+		// No one sample suits all of these when they are described.
+		{0, "Asia/Tokyo", "time AT TIME ZONE $1"},
+		{0, "Asia/Kolkata", "date_trunc('hour', time, $1)"},
+		{0, "3", "time - ($1 || ' days')::interval"},
+		{0, "2027-01", "($1 || '-01')::date"},
+		{0, "3", "nullif($1, '')::int"},
+		{0, "1,2", "('{' || $1 || '}')::int[]"},
+		{0, "10.0.0.0/8", "'10.1.2.3'::inet <<= $1::text::inet"},
+		{0, "9999", "to_char(id, $1)"},
+		{0, "g", "SELECT regexp_replace(s, '.', 'x', $1) FROM (SELECT 'ab' AS s LIMIT 1) t"},
+		{0, "0.5", "SELECT percentile_disc(ARRAY[$1, 0.9]::float8[]) WITHIN GROUP (ORDER BY n) FROM few"},
+		{0, "09:00", "coalesce($1, time::time)"},
 		{0, "YYYY-MM", "to_date(to_char(time, 'YYYY-MM'), $1)"},
 		{0, "2027-01", "to_timestamp($1, 'YYYY-MM') < time"},
 		{0, "{0.1,0.9}", "SELECT percentile_disc($1::float8[]) WITHIN GROUP (ORDER BY n) FROM few"},

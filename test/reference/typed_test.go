@@ -68,10 +68,15 @@ func testDeletesInDoubt(t *testing.T, pair *Pair) {
 		{"id": 3, "expires": "2030-01-01", "name": "Ada"},
 		{"id": 4},
 	}
-	conditions := []string{"expires::date IS NULL OR expires::date < '2026-01-01'", `name !~ '^\w+$'`, "owner IS NULL", "flags::text <> '{}'"}
+	conditions := []string{"expires::date IS NULL OR expires::date < '2026-01-01'", `name !~ '^\w+$'`, "owner::text IS NULL", "flags::text <> '{}'"}
 	for i, outcome := range compareDeletes(t, pair, "doubts", columns, events, conditions) {
 		if outcome.Verdict != Refused || !strings.Contains(outcome.Detail, "PostgreSQL may keep") {
 			t.Errorf("a delete of %s\n\t%s", conditions[i], outcome)
+		}
+	}
+	for _, outcome := range compareDeletes(t, pair, "objects_seen", columns, events, []string{"owner IS NULL", "owner IS NOT NULL"}) { // U3
+		if outcome.Verdict != Agrees {
+			t.Errorf("a delete by an object\n\t%s", outcome)
 		}
 	}
 	for i, outcome := range compareDeletes(t, pair, "no_doubts", columns, events[1:], conditions[:3]) {

@@ -45,6 +45,8 @@ func (b *Block) AppendFieldColumns(dst []int, name string) []int {
 			return append(dst, columns...)
 		}
 		first, end = 0, h.NumColumns()
+	case derived.Kind == sql.DerivedEvent:
+		first, end = h.FindPrefix("")
 	case isDerived:
 		first, end = h.FindPrefix(derived.Argument + ".")
 	}
@@ -61,9 +63,13 @@ func (d *derivedField) load(s *Scanner) bool {
 		d.rows = s.findTerm(words.Term(d.Argument), d.indexes)
 		return s.Err == nil
 	}
+	prefix := len(d.Argument) + 1
+	if d.Kind == sql.DerivedEvent {
+		prefix = 0
+	}
 	for _, i := range d.indexes {
 		d.columns = append(d.columns, s.Column(i))
-		d.names = append(d.names, s.Header.Info(i).Name[len(d.Argument)+1:])
+		d.names = append(d.names, s.Header.Info(i).Name[prefix:])
 	}
 	return s.Err == nil
 }
@@ -90,5 +96,5 @@ func (d *derivedField) valueAt(s *Scanner, row int) value.Value {
 		s.Err = cmp.Or(s.Err, s.Meter.Err())
 		return value.Null
 	}
-	return sql.ObjectOf(d.members, &s.Warnings)
+	return d.ObjectOf(d.members, &s.Warnings)
 }

@@ -160,6 +160,9 @@ func oidOfParam(p sql.Param) oid {
 	if p.Double {
 		t = pgtype.Float8OID
 	}
+	if p.UUID {
+		t = pgtype.UUIDOID
+	}
 	if p.Array {
 		return arrayOf(t)
 	}
@@ -227,7 +230,7 @@ func (st *statement) withCasts(params []value.Value) (string, error) {
 	types := make([]string, len(params))
 	for i, v := range params {
 		switch t := st.params[i]; {
-		case !st.declared[i] && (t == pgtype.DateOID || t == pgtype.TimestampOID || t == pgtype.Float8OID):
+		case !st.declared[i] && (t == pgtype.DateOID || t == pgtype.TimestampOID || t == pgtype.TimeOID || t == pgtype.Float8OID):
 			types[i] = castNames[t]
 		case st.declared[i] && castNames[t] == "" && v.Kind() == value.KindString && bind.ReadsAsOtherType(v.Str()):
 			types[i] = "text"

@@ -183,7 +183,14 @@ func (v *visit) list(snapshots []scan.Snapshot, plan *sql.Plan) {
 
 func (v *visit) noteKnown(snapshots []scan.Snapshot, plan *sql.Plan) {
 	for _, name := range slices.Concat(plan.Named, plan.Deciding) {
-		v.reply.Known = append(v.reply.Known, fieldTypes(snapshots, name))
+		types := fieldTypes(snapshots, name)
+		_, isDerived := sql.DerivedOf(name)
+		for i := 0; i < len(snapshots) && !isDerived && types&HasMembers == 0; i++ {
+			if snapshots[i].FieldsTruncated || snapshots[i].MemberTypes(name) != 0 {
+				types |= HasMembers
+			}
+		}
+		v.reply.Known = append(v.reply.Known, types)
 	}
 }
 

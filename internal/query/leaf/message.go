@@ -98,6 +98,10 @@ type Reply struct {
 	Stats scan.Stats
 }
 
+// HasMembers is set in an entry of a Scan's Known if the field may be an object in some event.
+// Only a node that plans the query alike reads that reply, so a build that lacks this bit never sees it.
+const HasMembers shard.Types = 1 << 7
+
 // FieldsTruncated reports whether a reply to Describe may lack fields, or types of the fields that it has.
 func (r *Reply) FieldsTruncated() bool { return len(r.Known) > 0 }
 

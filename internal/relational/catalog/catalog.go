@@ -37,9 +37,11 @@ type Table struct {
 type Column struct {
 	Name string
 	// Type is the name by which to cast to its type, or to that of its elements.
-	Type    string
-	Array   bool
-	initial value.Value // what a row has unless it says otherwise
+	Type  string
+	Array bool
+	// NamesProcedure is set for a regproc, which is shown as a name, and is an OID beside a number.
+	NamesProcedure bool
+	initial        value.Value // what a row has unless it says otherwise
 }
 
 // Database is what the catalog describes. Its functions report a failure by panicking.
@@ -69,6 +71,7 @@ var definitions string
 var columnTypes = map[string]Column{
 	"b": {Type: "bool", initial: value.Bool(false)}, "i": {Type: "int8", initial: value.Int(0)}, "n": {Type: "float8", initial: value.Int(0)},
 	"s": {Type: "text", initial: value.String("")}, "t": {Type: "timestamptz"}, "a": {Type: "text", Array: true}, "v": {Type: "int8", Array: true},
+	"p": {Type: "text", NamesProcedure: true, initial: value.String("-")},
 }
 
 var tables = sync.OnceValue(func() (all []*Table) {

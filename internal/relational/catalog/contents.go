@@ -3,6 +3,7 @@ package catalog
 import (
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/lanternwatch/shardlog/internal/base/value"
@@ -10,55 +11,16 @@ import (
 
 // OIDs that PostgreSQL gives the like.
 const (
-	userOID, databaseOID, heapOID, tablespaceOID, collationOID = 10, 5, 2, 1663, 100
-	arrayReceiverOID, scalarReceiverOID                        = 2400, 2414
-	utf8Encoding                                               = 6
+	userOID, databaseOID, heapOID, tablespaceOID = 10, 5, 2, 1663
+	utf8Encoding                                 = 6
 )
 
 // ownReservedWords are those that PostgreSQL reserves and the standard does not, which is what JDBC asks for.
 const ownReservedWords = "analyse analyze concurrently do freeze ilike isnull limit notnull offset placing returning variadic verbose"
 
+var collationOIDs = map[string]int{"default": 100, "C": 950, "POSIX": 951}
+
 var schemaOIDs = map[string]int{System: 11, Public: 2200, Information: 13000}
-
-type pgType struct {
-	oid, arrayOID int
-	name, display string
-	length        int
-	category      string
-}
-
-var types = []pgType{
-	{16, 1000, "bool", "boolean", 1, "B"},
-	{17, 1001, "bytea", "bytea", -1, "U"},
-	{18, 1002, "char", `"char"`, 1, "Z"},
-	{19, 1003, "name", "name", 64, "S"},
-	{20, 1016, "int8", "bigint", 8, "N"},
-	{21, 1005, "int2", "smallint", 2, "N"},
-	{23, 1007, "int4", "integer", 4, "N"},
-	{25, 1009, "text", "text", -1, "S"},
-	{26, 1028, "oid", "oid", 4, "N"},
-	{114, 199, "json", "json", -1, "U"},
-	{700, 1021, "float4", "real", 4, "N"},
-	{701, 1022, "float8", "double precision", 8, "N"},
-	{1042, 1014, "bpchar", "character", -1, "S"},
-	{1043, 1015, "varchar", "character varying", -1, "S"},
-	{1082, 1182, "date", "date", 4, "D"},
-	{1083, 1183, "time", "time without time zone", 8, "D"},
-	{1114, 1115, "timestamp", "timestamp without time zone", 8, "D"},
-	{1184, 1185, "timestamptz", "timestamp with time zone", 8, "D"},
-	{1186, 1187, "interval", "interval", 16, "T"},
-	{1700, 1231, "numeric", "numeric", -1, "N"},
-	{2950, 2951, "uuid", "uuid", 16, "U"},
-	{3802, 3807, "jsonb", "jsonb", -1, "U"},
-}
-
-// typeNamed returns text for a name that it does not know.
-func typeNamed(name string) pgType {
-	if i := slices.IndexFunc(types, func(t pgType) bool { return t.name == name }); i >= 0 {
-		return types[i]
-	}
-	return typeNamed("text")
-}
 
 // fieldTypes are the types in which the PostgreSQL port sends fields.
 var fieldTypes = map[value.Type]string{value.TypeBool: "bool", value.TypeNumber: "numeric"}
@@ -90,16 +52,18 @@ var contents = map[string]func(*lister){
 	"pg_am":         func(l *lister) { l.add(record{"oid": heapOID, "amname": "heap", "amtype": "t"}) },
 	"pg_tablespace": func(l *lister) { l.add(record{"oid": tablespaceOID, "spcname": "pg_default", "spcowner": userOID}) },
 	"pg_collation": func(l *lister) {
-		l.add(record{"oid": collationOID, "collname": "default", "collnamespace": schemaOIDs[System], "collowner": userOID, "collprovider": "d"})
+		for _, name := range slices.Sorted(maps.Keys(collationOIDs)) {
+			provider := "c"
+			if name == "default" {
+				provider = "d"
+			}
+			l.add(record{"oid": collationOIDs[name], "collname": name, "collnamespace": schemaOIDs[System], "collowner": userOID,
+				"collprovider": provider, "collisdeterministic": true, "collencoding": -1})
+		}
 	},
 	"pg_database": func(l *lister) {
 		l.add(record{"oid": databaseOID, "datname": l.User, "datdba": userOID, "encoding": utf8Encoding, "datlocprovider": "c",
 			"datallowconn": true, "datconnlimit": -1, "dattablespace": tablespaceOID, "datcollate": "C", "datctype": "C"})
-	},
-	// Npgsql tells an array type by the function that receives it.
-	"pg_proc": func(l *lister) {
-		l.add(record{"oid": arrayReceiverOID, "proname": "array_recv", "pronamespace": schemaOIDs[System], "proowner": userOID, "prokind": "f"})
-		l.add(record{"oid": scalarReceiverOID, "proname": "textrecv", "pronamespace": schemaOIDs[System], "proowner": userOID, "prokind": "f"})
 	},
 	"pg_get_keywords": func(l *lister) {
 		for _, word := range strings.Fields(ownReservedWords) {
@@ -142,11 +106,18 @@ var contents = map[string]func(*lister){
 			l.add(record{"table_catalog": l.User, "table_schema": r.schema, "table_name": r.name, "table_type": "BASE TABLE", "is_insertable_into": "NO", "is_typed": "NO"})
 		}
 	},
-	"table_privileges": func(l *lister) {
-		for _, r := range l.datasets() {
-			l.add(record{"grantor": l.User, "grantee": l.User, "table_catalog": l.User, "table_schema": r.schema, "table_name": r.name,
-				"privilege_type": "SELECT", "is_grantable": "NO", "with_hierarchy": "YES"})
-		}
+	"character_sets": func(l *lister) {
+		l.add(record{"character_set_name": "UTF8", "character_repertoire": "UCS", "form_of_use": "UTF8",
+			"default_collate_catalog": l.User, "default_collate_schema": System, "default_collate_name": "C"})
+	},
+	"collations":                            func(l *lister) { l.addCollations(record{"pad_attribute": "NO PAD"}) },
+	"collation_character_set_applicability": func(l *lister) { l.addCollations(record{"character_set_name": "UTF8"}) },
+	"enabled_roles":                         func(l *lister) { l.add(record{"role_name": l.User}) },
+	"information_schema_catalog_name":       func(l *lister) { l.add(record{"catalog_name": l.User}) },
+	"column_udt_usage": func(l *lister) {
+		l.eachColumn(l.datasets(), func(column record, _ int, a attribute) {
+			l.add(column, record{"udt_catalog": l.User, "udt_schema": System, "udt_name": a.of.name})
+		})
 	},
 	"pg_class": func(l *lister) {
 		for _, r := range l.relations() {
@@ -169,17 +140,14 @@ var contents = map[string]func(*lister){
 			}
 		}
 	},
-	"pg_type":      listTypes,
-	"pg_attribute": listAttributes,
-	"columns":      listColumns,
-}
-
-func listTypes(l *lister) {
-	common := record{"typnamespace": schemaOIDs[System], "typowner": userOID, "typtype": "b", "typisdefined": true, "typdelim": ",", "typtypmod": -1, "typstorage": "p"}
-	for _, t := range types {
-		l.add(common, record{"oid": t.oid, "typname": t.name, "typlen": t.length, "typcategory": t.category, "typarray": t.arrayOID, "typinput": t.name + "in", "typreceive": scalarReceiverOID, "display_name": t.display})
-		l.add(common, record{"oid": t.arrayOID, "typname": "_" + t.name, "typlen": -1, "typcategory": "A", "typelem": t.oid, "typinput": "array_in", "typreceive": arrayReceiverOID, "display_name": t.display + "[]"})
-	}
+	"table_privileges":   listTableGrants,
+	"role_table_grants":  listTableGrants,
+	"column_privileges":  listColumnGrants,
+	"role_column_grants": listColumnGrants,
+	"pg_proc":            listProcedures,
+	"pg_type":            listTypes,
+	"pg_attribute":       listAttributes,
+	"columns":            listColumns,
 }
 
 func listAttributes(l *lister) {
@@ -190,25 +158,60 @@ func listAttributes(l *lister) {
 		}
 		for i, a := range l.attributes(r) {
 			l.add(identity, record{"attname": a.name, "attnum": i + 1, "atttypid": a.of.oid, "attlen": a.of.length, "atttypmod": -1,
-				"attnotnull": a.notNull, "attislocal": true, "attstattarget": -1, "attstorage": "p"})
+				"attnotnull": a.notNull, "attislocal": true, "attstattarget": -1, "attstorage": a.of.storage, "attalign": a.of.align,
+				"attbyval": a.of.isByValue(), "attcollation": a.of.collation()})
 		}
 	}
 }
 
-func listColumns(l *lister) {
-	for _, r := range l.relations() {
-		identity := record{"table_schema": r.schema, "table_name": r.name}
-		if !l.wants(identity) {
+// eachColumn calls do with the names of each column of some relations, as information_schema has them, and its position.
+func (l *lister) eachColumn(relations []relation, do func(column record, position int, a attribute)) {
+	for _, r := range relations {
+		if !l.wants(record{"table_schema": r.schema, "table_name": r.name}) {
 			continue
 		}
 		for i, a := range l.attributes(r) {
-			nullable := "YES"
-			if a.notNull {
-				nullable = "NO"
-			}
-			l.add(identity, record{"table_catalog": l.User, "column_name": a.name, "ordinal_position": i + 1, "is_nullable": nullable,
-				"data_type": a.of.display, "udt_catalog": l.User, "udt_schema": System, "udt_name": a.of.name,
-				"is_self_referencing": "NO", "is_identity": "NO", "is_generated": "NEVER", "is_updatable": "NO"})
+			do(record{"table_catalog": l.User, "table_schema": r.schema, "table_name": r.name, "column_name": a.name}, i+1, a)
 		}
+	}
+}
+
+// precisions has what information_schema.columns says of the size of a type.
+var precisions = map[string]record{
+	"text": {"character_octet_length": 1 << 30}, "numeric": {"numeric_precision_radix": 10}, "timestamptz": {"datetime_precision": 6},
+	"int8":   {"numeric_precision": 64, "numeric_precision_radix": 2, "numeric_scale": 0},
+	"float8": {"numeric_precision": 53, "numeric_precision_radix": 2},
+}
+
+func listColumns(l *lister) {
+	l.eachColumn(l.relations(), func(column record, position int, a attribute) {
+		nullable := "YES"
+		if a.notNull {
+			nullable = "NO"
+		}
+		l.add(column, precisions[a.of.name], record{"ordinal_position": position, "dtd_identifier": strconv.Itoa(position), "is_nullable": nullable,
+			"data_type": a.of.display, "udt_catalog": l.User, "udt_schema": System, "udt_name": a.of.name,
+			"is_self_referencing": "NO", "is_identity": "NO", "identity_cycle": "NO", "is_generated": "NEVER", "is_updatable": "NO"})
+	})
+}
+
+func (l *lister) grantOfSelect() record {
+	return record{"grantor": l.User, "grantee": l.User, "privilege_type": "SELECT", "is_grantable": "NO"}
+}
+
+func listTableGrants(l *lister) {
+	for _, r := range l.datasets() {
+		l.add(l.grantOfSelect(), record{"table_catalog": l.User, "table_schema": r.schema, "table_name": r.name, "with_hierarchy": "YES"})
+	}
+}
+
+func listColumnGrants(l *lister) {
+	l.eachColumn(l.datasets(), func(column record, _ int, _ attribute) { l.add(l.grantOfSelect(), column) })
+}
+
+// addCollations adds a row of information_schema for each collation.
+func (l *lister) addCollations(rest record) {
+	for _, name := range slices.Sorted(maps.Keys(collationOIDs)) {
+		l.add(record{"collation_catalog": l.User, "collation_schema": System, "collation_name": name}, rest)
 	}
 }

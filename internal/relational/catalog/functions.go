@@ -18,6 +18,9 @@ const (
 	size      = "coalesce((SELECT bytes FROM pg_catalog.shardlog_datasets WHERE oid = _1::text::regclass), 0)"
 )
 
+// ProcedureOID is the function that gives the OID of a procedure's name.
+const ProcedureOID = "shardlog_procedure_oid"
+
 var functions = map[string]string{
 	"version":          "'PostgreSQL " + ServerVersion + "'::text",
 	"current_user":     "_user",
@@ -93,5 +96,6 @@ var functions = map[string]string{
 	"to_regrole":        "(SELECT oid FROM pg_catalog.pg_roles WHERE rolname = _1)",
 	"from_regrole":      "_user",
 	"to_regproc":        "replace(_1, 'pg_catalog.', '')",
-	"from_regproc":      noText,
+	"from_regproc":      "(SELECT proname FROM pg_catalog.pg_proc WHERE oid = _1)",
+	ProcedureOID:        "coalesce((SELECT oid FROM pg_catalog.pg_proc WHERE proname = _1), 0)",
 }

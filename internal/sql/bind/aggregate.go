@@ -60,6 +60,7 @@ func (t *Binder) aggregate(name string, n *pg.FuncCall) *sql.Expr {
 		t.weight = t.eventWeight
 	}
 	c := t.aggregateCall(name, n)
+	t.noteOrdered(c)
 	form, isPlain := aggregates[name]
 	switch {
 	case IsHypotheticalRank(name):
@@ -139,6 +140,8 @@ func (b *builder) plainAggregate(form aggregateForm, c aggregateCall) *sql.Expr 
 		return b.firstInOrder(c, []orderKey{{arg, sql.SortNoNulls | sql.SortDescending}})
 	case form.fn == sql.AggCount && distinct:
 		return b.Aggregated(sql.AggCountDistinct, arg, c.filter)
+	case form.fn == sql.AggCount:
+		arg = b.orObject(arg)
 	case form.fn == sql.AggPercentileCont:
 		return b.aggregateNode(&sql.Agg{Func: form.fn, Arg: b.Coerce(arg, tNumber, c.name), Fraction: 0.5, Filter: c.filter})
 	case form.arg == tBool:

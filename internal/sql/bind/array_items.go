@@ -153,9 +153,12 @@ func (f *itemFinder) inCall(e *sql.Expr) bool {
 		return f.inArray(e.Args[0])
 	}
 	switch strings.TrimSuffix(strings.TrimSuffix(e.Name, e.Declared.Suffix()), "_untyped") {
-	case "collected_array", "array_slice", "array_remove", "reduced_json":
+	case "collected_array", "array_slice", "array_remove", "array_replace_quoted", "reduced_json":
 		return f.inArray(e.Args[0])
 	case "array_cat", "json_concat":
+		if i := slices.IndexFunc(e.Args, takesOthersType); i >= 0 && strings.Contains(e.Name, "_untyped") {
+			return f.inArray(e.Args[1-i])
+		}
 		return f.inArrays(e.Args)
 	case "array_replace":
 		return f.inArray(e.Args[0]) && f.inElement(e.Args[2])
@@ -165,6 +168,19 @@ func (f *itemFinder) inCall(e *sql.Expr) bool {
 		return f.inElement(e.Args[0])
 	}
 	return false
+}
+
+// takesOthersType reports whether an array literal's elements all read as numbers or booleans, if the array beside it has such.
+func takesOthersType(literal *sql.Expr) bool {
+	if !literal.IsConst() {
+		return false
+	}
+	for text := range jsontext.Elements(literal.Value.Str()) {
+		if v := literal.Declared.ElementValue(text); !v.IsNull() && !ReadsAsOtherType(v.Str()) {
+			return false
+		}
+	}
+	return true
 }
 
 // inElement undoes orJSONNull and elementJSON.

@@ -23,8 +23,13 @@ type FilledPlaceholder struct {
 
 // NewBinder returns a binder for the expressions of a statement.
 func NewBinder(s *parse.Statement, m *sql.Meter, now int64, params []value.Value) Binder {
-	return Binder{Statement: s, params: params, builder: builder{Now: value.Time(now), meter: m, trustsWholes: s.Resolved[sql.OnlyInDoubt] != "",
-		sampling: s.Sampled, answers: s.Resolved}}
+	b := builder{Now: value.Time(now), meter: m, sampling: s.Sampled, answers: s.Resolved, options: s.Resolved}
+	if d, isCheck := b.options.CheckedDialect(); isCheck {
+		b = deleteBuilder(d, s, m)
+		b.Now, b.warns = value.Time(now), true
+	}
+	b.trustsWholes = s.Resolved[sql.OnlyInDoubt] != ""
+	return Binder{Statement: s, params: params, builder: b}
 }
 
 // Binder turns PostgreSQL's parse tree into expressions. Whatever it does
@@ -47,6 +52,8 @@ type Binder struct {
 	Filled        []FilledPlaceholder // likewise
 	UsedAggregate bool
 	nesting       int
+	// resamples counts the tries with other samples, and refusedSamples the expressions for which none would do.
+	resamples, refusedSamples int
 
 	// derived has the derived fields met so far. While one is being bound it is nil there, and Statement is its own.
 	derived   map[string]*sql.Expr
@@ -61,7 +68,15 @@ func (t *Binder) bindAll(nodes []*pg.Node) []*sql.Expr {
 	return sql.Map(nodes, t.Bind)
 }
 
+// Bind turns an expression's tree into an Expr.
 func (t *Binder) Bind(node *pg.Node) *sql.Expr {
+	if t.sampling && len(t.params) > 0 {
+		return t.bindSampled(node)
+	}
+	return t.bind(node)
+}
+
+func (t *Binder) bind(node *pg.Node) *sql.Expr {
 	t.nesting++
 	if t.nesting > maxDepth {
 		t.Fail("an expression is nested too deeply")
@@ -95,7 +110,7 @@ func (t *Binder) Bind(node *pg.Node) *sql.Expr {
 		}
 		return t.not(args[0])
 	case *pg.Node_NullTest:
-		return t.notIf(n.NullTest.Nulltesttype == pg.NullTestType_IS_NOT_NULL, t.isNull(t.Bind(n.NullTest.Arg)))
+		return t.notIf(n.NullTest.Nulltesttype == pg.NullTestType_IS_NOT_NULL, t.isNull(t.orObject(t.Bind(n.NullTest.Arg))))
 	case *pg.Node_BooleanTest:
 		return t.booleanTest(n.BooleanTest)
 	case *pg.Node_CaseExpr:

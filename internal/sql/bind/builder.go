@@ -60,6 +60,9 @@ type builder struct {
 	// textual selects one before DialectTyped.
 	textual bool
 
+	// beforeObjects selects one before DialectObjects.
+	beforeObjects bool
+
 	// trustsWholes leaves out the warnings that a whole value was taken for an integer column's. That is what it is defined to be.
 	trustsWholes bool
 
@@ -69,11 +72,18 @@ type builder struct {
 	inDerived bool
 	// answers has what the known fields say to the statement's questions.
 	answers map[string]string
+	options sql.Options
 
 	// hasGaps is set once a delete's condition has left out a caveat that a query would have.
 	hasGaps bool
 	// inGuard is set while the condition is bound again with those caveats. See Guard.
 	inGuard bool
+	// warns is set while a delete's condition is bound with all the warnings and caveats of a query, to check it or to guard it.
+	warns bool
+	// typeTested are the fields whose objects IS NULL, count or typeof sees.
+	typeTested []string
+	// ordered are the fields whose strings an aggregate orders by their content.
+	ordered []string
 	// picksByContent is as in sql.Condition.
 	picksByContent bool
 
@@ -138,6 +148,7 @@ func (b *builder) intern(e sql.Expr) *sql.Expr {
 		e.Depth = max(e.Depth, arg.Depth+1)
 		e.Weight += arg.Weight
 		e.Aggregated = e.Aggregated || arg.Aggregated
+		e.ByBytes = e.ByBytes || e.Type == tAny && arg.ByBytes
 		e.Temporal = e.Temporal || e.Type == tAny && arg.Temporal
 	}
 	if b.floating {
@@ -169,6 +180,7 @@ func (b *builder) Field(name string) *sql.Expr {
 	if name == sql.TimeField {
 		e.Type = tTime
 	}
+	e.ByBytes = len(b.options) > 0 && b.options.Has(sql.BytesOption(name))
 	return b.intern(e)
 }
 
@@ -443,6 +455,7 @@ func (b *builder) compareAsWritten(op sql.Op, left, right *sql.Expr) *sql.Expr {
 	if left.IsConst() && !right.IsConst() || left.Clamped {
 		op, left, right = mirrored[op], right, left
 	}
+	left, right = b.asShown(op, left, right)
 	left, right = b.beforeComparing(left, right), b.beforeComparing(right, left)
 	left = b.besideArrayLiteral(op, left, right)
 	return b.comparison(sql.Expr{Op: op, Type: tBool, Args: []*sql.Expr{left, right}})
@@ -452,6 +465,9 @@ func (b *builder) compareAsWritten(op sql.Op, left, right *sql.Expr) *sql.Expr {
 func (b *builder) notDistinct(left, right *sql.Expr) *sql.Expr {
 	b.refuseQuotients(left)
 	b.refuseQuotients(right)
+	if left.IsNull() || right.IsNull() {
+		left, right = b.orObject(left), b.orObject(right)
+	}
 	both := b.structuredAlike([]*sql.Expr{left, right})
 	if order := b.structuredOrder(both[0], both[1]); order != nil {
 		bothNull := b.logic(sql.OpAnd, b.isNull(both[0]), b.isNull(both[1]))
@@ -461,6 +477,8 @@ func (b *builder) notDistinct(left, right *sql.Expr) *sql.Expr {
 	if left.Quoted {
 		left, right = right, left
 	}
+	left, _ = b.asShown(sql.OpEq, left, right)
+	right, _ = b.asShown(sql.OpEq, right, left)
 	if !b.earlier {
 		left, right = b.beforeComparing(left, right), b.beforeComparing(right, left)
 	}
@@ -505,7 +523,7 @@ func (b *builder) in(e *sql.Expr, list []*sql.Expr) *sql.Expr {
 	for _, args := range lists {
 		if len(args) > 1 {
 			b.refuseQuotients(e)
-			alternatives = append(alternatives, b.comparison(sql.Expr{Op: sql.OpIn, Type: tBool, Args: args}))
+			alternatives = append(alternatives, b.inAsShown(args))
 		}
 	}
 	return b.logic(sql.OpOr, alternatives...)

@@ -32,8 +32,8 @@ type plannedFunction struct {
 
 var PlannedFunctions = map[string]plannedFunction{}
 
-// maxArguments is PostgreSQL's limit.
-const maxArguments = 100
+// MaxArguments is PostgreSQL's limit.
+const MaxArguments = 100
 
 func define(name string, fewest, most int, params []value.Type, build func(*Binder, []*sql.Expr) *sql.Expr) {
 	PlannedFunctions[name] = plannedFunction{fewest, most, params, build}
@@ -71,6 +71,8 @@ func (t *Binder) funcCall(n *pg.FuncCall) *sql.Expr {
 	var e *sql.Expr
 	if name == "make_interval" {
 		e = t.makeInterval(n.Args)
+	} else if name == "to_timestamp" && len(n.Args) == 1 {
+		e = t.fromSeconds(n.Args[0])
 	} else {
 		e = t.scalar(name, t.bindAll(n.Args))
 		if e == nil {
@@ -94,6 +96,8 @@ func (t *Binder) scalar(name string, args []*sql.Expr) *sql.Expr {
 		return t.extract(args[0], args[1])
 	case name == "date_part" && n == 2:
 		return t.DeclareAs(t.extractWith(args[0], args[1], false), sql.Float)
+	case name == "typeof" && n == 1 && t.seesObjects(args[0]):
+		return t.orObject(args[0])
 	case name == "pg_typeof" && n == 1:
 		return t.scalar("typeof", []*sql.Expr{t.withCaveat(args[0], otherTypeNames)})
 	case name == "date_trunc" && n == 2:
@@ -103,7 +107,7 @@ func (t *Binder) scalar(name string, args []*sql.Expr) *sql.Expr {
 	case name == "date_bin" && (n == 2 || n == 3):
 		return t.dateBin(name, args, 0)
 	case name == "time_bucket" && (n == 2 || n == 3):
-		return t.dateBin(name, args, functions.TimescaleOrigin)
+		return t.timeBucket(args)
 	case name == "date" && n == 1:
 		return t.Converted(args[0], name, tTime)
 	case name == "to_char" && n == 2:
@@ -214,15 +218,19 @@ func (b *builder) extreme(isGreatest bool, args []*sql.Expr) *sql.Expr {
 	}
 	collation := sql.ByText
 	hasType := func(e *sql.Expr) bool { return e.Type != tAny && !e.Quoted && !e.OfField }
-	if !b.textual && slices.ContainsFunc(args, goesByContent) && !slices.ContainsFunc(args, hasType) {
+	if !b.textual && slices.ContainsFunc(args, goesByContent) && !slices.ContainsFunc(args, goesByBytes) && !slices.ContainsFunc(args, hasType) {
 		collation, b.picksByContent = sql.ByContent, true
 	}
-	f := functions.Picking(sign, collation)
+	order := collation.Order
+	if collation == sql.ByContent && !b.beforeObjects {
+		order = sql.OrderOfPair
+	}
+	f := functions.Picking(sign, order)
 	if collation == sql.ByContent && want == tString {
 		// The result is a string, but of no fixed type, so that it sorts as it was picked.
 		f.ResultVaries, f.PassesOn = true, b.constant(value.String(""))
 	}
-	if want == tAny && !b.inDelete {
+	if want == tAny && !b.isSilent() {
 		f.Check = func(a, b, _ value.Value) sql.Warnings { return sql.OrderWarning(a, b) }
 	}
 	result := b.null(want)

@@ -9,9 +9,12 @@ import (
 	"github.com/lanternwatch/shardlog/internal/sql/jsontext"
 )
 
+// isSilent reports whether a delete's condition is being built as it is stored, with no checks whose only result is a warning.
+func (b *builder) isSilent() bool { return b.inDelete && !b.warns }
+
 // withCaveat returns e's values unchanged, and raises its warning bit when c applies to one.
 func (b *builder) withCaveat(e *sql.Expr, c *sql.Caveat, other ...*sql.Expr) *sql.Expr {
-	if b.inDelete {
+	if b.isSilent() {
 		b.refuseCaveatInDelete(e, c, other)
 		return e
 	}
@@ -57,10 +60,10 @@ var otherTypeNames = &sql.Caveat{
 // callOnText is call for a function that writes its first two arguments as text.
 func (b *builder) callOnText(name string, f *sql.Function, args ...*sql.Expr) *sql.Expr {
 	first, second := args[0].MayHoldArray(), len(args) > 1 && args[1].MayHoldArray()
-	if b.inDelete || !first && !second {
+	if b.isSilent() || !first && !second {
 		return b.call(name, f, args...)
 	}
-	checked := *f
+	checked := *b.definition(name, f)
 	checked.Check = func(a, b, _ value.Value) sql.Warnings {
 		return sql.ArrayAsString.When(first && sql.HoldsArray(a) || second && sql.HoldsArray(b))
 	}

@@ -23,7 +23,7 @@ func (b *builder) withQueryCaveat(e *sql.Expr, c *sql.Caveat, other ...*sql.Expr
 	return b.checking(e, c, other)
 }
 
-func (b *builder) omitsCaveats() bool { return b.inDelete && !b.inGuard }
+func (b *builder) omitsCaveats() bool { return b.isSilent() && !b.inGuard }
 
 // failUnlessStored refuses a query or a new delete. A delete that is in a log was accepted before.
 func (b *builder) failUnlessStored(format string, args ...any) {

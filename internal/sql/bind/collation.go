@@ -50,3 +50,60 @@ func (b *builder) contentOrder(left, right *sql.Expr) *sql.Expr {
 	}
 	return b.call("content_order", sql.ContentOrder, left, right)
 }
+
+func goesByBytes(e *sql.Expr) bool { return e.ByBytes }
+
+// fieldsByContent appends the fields whose strings e passes on, if it has their order.
+func fieldsByContent(fields []string, e *sql.Expr) []string {
+	if !goesByContent(e) {
+		return fields
+	}
+	return sourceFields(fields, e)
+}
+
+// noteOrdered records the fields whose values an aggregate puts in order.
+func (b *builder) noteOrdered(c aggregateCall) {
+	for _, key := range c.order {
+		b.ordered = fieldsByContent(b.ordered, key.expr)
+	}
+	if len(c.args) > 0 && slices.Contains([]string{"min", "max", "min_by", "max_by"}, c.name) {
+		b.ordered = fieldsByContent(b.ordered, c.args[len(c.args)-1])
+	}
+}
+
+// PlanOrdering fills in the Ordering of a plan whose expressions are still over fields, and adds the probes to its filter.
+func (b *builder) PlanOrdering(plan *sql.Plan) {
+	o := &plan.Ordering
+	for i, c := range plan.Columns {
+		if c.Expr == nil {
+			continue
+		}
+		isSortKey := slices.ContainsFunc(plan.OrderBy, func(key sql.SortKey) bool { return key.Expr == c.Expr })
+		if fields := fieldsByContent(nil, c.Expr); fields != nil && !plan.Star {
+			o.Columns = append(o.Columns, sql.OrderedColumn{Index: i, Fields: fields, IsSortKey: isSortKey})
+		}
+	}
+	unseen, isCut := b.ordered, plan.Limit != sql.NoLimit || plan.Offset > 0
+	for i, key := range plan.OrderBy {
+		fields := fieldsByContent(nil, key.Expr)
+		isShown := !plan.Star && slices.ContainsFunc(plan.Columns, func(c sql.Column) bool { return c.Expr == key.Expr })
+		switch {
+		case isCut && i == 0, !isCut && !isShown:
+			unseen = append(unseen, fields...)
+		case plan.Star && key.Expr.IsField() && fields != nil:
+			// A later key only breaks ties. A probe for it would depend on which blocks the first key lets the scan skip.
+			o.Columns = append(o.Columns, sql.OrderedColumn{Index: -1, Fields: fields, IsSortKey: true})
+		}
+	}
+	o.Unseen = slices.Compact(slices.Sorted(slices.Values(unseen)))
+	for _, name := range o.Unseen {
+		if b.options.Has(sql.StringOption(name)) {
+			o.Probes = append(o.Probes, b.call("unless_lookalike", sql.LookalikeProbe, b.Field(name)))
+		}
+	}
+	if o.Probes != nil && plan.Filter != nil {
+		plan.Filter = b.logic(sql.OpAnd, append(conjuncts(nil, plan.Filter), o.Probes...)...)
+	} else if o.Probes != nil {
+		plan.Filter = b.logic(sql.OpAnd, o.Probes...)
+	}
+}

@@ -16,11 +16,17 @@ func CheckCost(c *sql.Condition) (err error) {
 	return nil
 }
 
+// deleteBuilder returns a builder for a delete's condition in dialect d.
+func deleteBuilder(d sql.Dialect, s *parse.Statement, m *sql.Meter) builder {
+	return builder{original: d == sql.DialectOriginal, earlier: d < sql.DialectStrict, beforeDecimal: d < sql.DialectDecimal,
+		floating: d < sql.DialectNumeric, textual: d < sql.DialectTyped, beforeObjects: d < sql.DialectObjects,
+		inDelete: true, meter: m, options: s.Resolved}
+}
+
 // Condition binds the WHERE of a statement as a delete's condition in dialect d.
 func Condition(d sql.Dialect, s *parse.Statement, m *sql.Meter) (condition *sql.Condition, err error) {
 	defer Catch(&err)
-	t := Binder{Statement: s, builder: builder{original: d == sql.DialectOriginal, earlier: d < sql.DialectStrict,
-		beforeDecimal: d < sql.DialectDecimal, floating: d < sql.DialectNumeric, textual: d < sql.DialectTyped, inDelete: true, meter: m}}
+	t := Binder{Statement: s, builder: deleteBuilder(d, s, m)}
 	times, filter := t.Where(s.Tree.WhereClause)
 	if filter != nil && d == sql.DialectDecimal {
 		filter = legacy.KeepDigits(filter)
@@ -28,7 +34,7 @@ func Condition(d sql.Dialect, s *parse.Statement, m *sql.Meter) (condition *sql.
 	scan := Layout{forDelete: true}
 	scan.Place(filter)
 	return &sql.Condition{Range: times, Filter: filter, Written: filter, Fields: slices.Clip(scan.Fields), ComparedQuotient: t.comparedQuotient,
-		Bytes: t.Spent, Dialect: d, Named: t.NamedFields(), Uses: t.uses, PicksByContent: t.picksByContent,
+		Bytes: t.Spent, Dialect: d, Named: t.NamedFields(), Uses: t.uses, PicksByContent: t.picksByContent, TypeTested: t.typeTested,
 		MayLoseDigits: filter != nil && (t.hasGaps || mayOverflow(filter))}, nil
 }
 

@@ -15,17 +15,27 @@ import (
 // An event is in doubt if a condition matches it only by terms that PostgreSQL may decide otherwise.
 // A query warns of that. A delete can't be undone, so such events are first searched for.
 
-// Doubts binds a delete's condition as a query's, and says what could put an event in doubt.
-func Doubts(s *parse.Statement, m *sql.Meter, types sql.FieldTypes) (doubts sql.Doubts, err error) {
+// Doubts says what could put an event in doubt for a delete of dialect d.
+func Doubts(d sql.Dialect, s *parse.Statement, m *sql.Meter, types sql.FieldTypes) (doubts sql.Doubts, err error) {
 	defer Catch(&err)
-	query := *s
-	query.Dataset = "events" // Without one, no name is a field's.
-	t := NewBinder(&query, m, 0, nil)
-	t.trustsWholes = true
-	if _, filter := t.Where(s.Tree.WhereClause); filter != nil {
-		t.surely(filter, types, &doubts)
-	}
+	warningBinder(d, s, m).sureMatches(types, &doubts)
 	return doubts, nil
+}
+
+// warningBinder returns a binder that gives a delete's condition the warnings of a query.
+func warningBinder(d sql.Dialect, s *parse.Statement, m *sql.Meter) *Binder {
+	t := &Binder{Statement: s, builder: deleteBuilder(d, s, m)}
+	t.warns, t.trustsWholes = true, true
+	return t
+}
+
+// sureMatches is surely for the statement's WHERE. It returns nil if that only bounds the time.
+func (t *Binder) sureMatches(types sql.FieldTypes, doubts *sql.Doubts) *sql.Expr {
+	_, filter := t.Where(t.Statement.Tree.WhereClause)
+	if filter == nil {
+		return nil
+	}
+	return t.surely(filter, types, doubts)
 }
 
 // InDoubt returns the condition for the events that a filter, which may be nil, leaves in doubt.
@@ -34,7 +44,7 @@ func (b *builder) InDoubt(filter *sql.Expr) *sql.Expr {
 	if filter == nil {
 		return no
 	}
-	sure := b.surely(filter, func(string) value.Type { return tAny }, new(sql.Doubts))
+	sure := b.surely(filter, sql.UnknownTypes, new(sql.Doubts))
 	return b.logic(sql.OpAnd, filter, b.not(b.coalesce(sure, no)))
 }
 
@@ -43,18 +53,21 @@ func (b *builder) surely(e *sql.Expr, types sql.FieldTypes, doubts *sql.Doubts) 
 	if e.Op == sql.OpAnd || e.Op == sql.OpOr {
 		return b.logic(e.Op, sql.Map(e.Args, func(arg *sql.Expr) *sql.Expr { return b.surely(arg, types, doubts) })...)
 	}
-	tests := []*sql.Expr{b.call("unless_warned", sql.UnlessWarned, e)}
+	tests := []*sql.Expr{b.unlessWarned(e)}
 	// nullMayMatch is set below an operator that can make something else of a NULL.
 	var visit func(e *sql.Expr, nullMayMatch bool)
 	visit = func(e *sql.Expr, nullMayMatch bool) {
 		b.Work(1)
+		if e.Fn == functions.FieldType {
+			return
+		}
 		if e.IsField() && nullMayMatch {
 			members := sql.Derived{Kind: sql.DerivedHasMembers, Argument: e.Name}
 			tests = append(tests, b.isNull(b.withCaveat(b.derived(members, sql.Undeclared), objectAsNull)))
 			doubts.Objects = append(doubts.Objects, e.Name)
 		}
 		if usesASCIIClass(e) {
-			tests = append(tests, b.call("unless_warned", sql.UnlessWarned, b.isAnything(b.withCaveat(e.Args[0], beyondASCII))))
+			tests = append(tests, b.unlessWarned(b.isAnything(b.withCaveat(e.Args[0], beyondASCII))))
 			doubts.Values = true
 		}
 		doubts.Values = doubts.Values || mayWarn(e, nullMayMatch, types)
@@ -65,6 +78,13 @@ func (b *builder) surely(e *sql.Expr, types sql.FieldTypes, doubts *sql.Doubts) 
 	}
 	visit(e, false)
 	return b.logic(sql.OpAnd, tests...)
+}
+
+func (b *builder) unlessWarned(e *sql.Expr) *sql.Expr {
+	if b.inGuard {
+		return b.call("unless_warned", sql.QuietlyUnlessWarned, e)
+	}
+	return b.call("unless_warned", sql.UnlessWarned, e)
 }
 
 // isAnything is always true, but evaluates e.

@@ -32,11 +32,15 @@ func (b *builder) useAsObject(field *sql.Expr) string {
 	if b.inDelete {
 		b.Fail("JSON operators are not allowed on a field in a delete; name a member with dots, as in %s.id", sql.Abbreviate(field.Name))
 	}
+	b.noteObject(field.Name)
+	return field.Name
+}
+
+func (b *builder) noteObject(field string) {
 	if b.objects == nil {
 		b.objects = map[string]bool{}
 	}
-	b.objects[field.Name] = true
-	return field.Name
+	b.objects[field] = true
 }
 
 // NamedWithObjects returns a plan's Named, in which a field that is read as JSON
@@ -49,7 +53,7 @@ func (b *builder) NamedWithObjects(plan *sql.Plan) []string {
 	plain, seen := map[string]bool{}, map[*sql.Expr]bool{}
 	var visit func(e *sql.Expr)
 	visit = func(e *sql.Expr) {
-		if e == nil || seen[e] || e.IsCall("parse_json") && e.Args[0].IsField() || e.IsCall("field_to_json") && e.Args[0].IsField() {
+		if e == nil || seen[e] || readsAsObject(e) {
 			return
 		}
 		if e.IsCall(functions.RewrittenNumber.Name) {
@@ -169,10 +173,28 @@ func (b *builder) membersContain(tests []*sql.Expr, p fieldPath, object string) 
 	return tests
 }
 
+// EventFunction gives a dataset's event as JSON. Its argument is the event's time, which ties the call to that dataset's scan.
+const EventFunction = "to_jsonb_event"
+
+func init() {
+	define(EventFunction, 1, 1, takes(tTime), func(t *Binder, args []*sql.Expr) *sql.Expr {
+		t.refuseInDelete("a whole event")
+		if !args[0].IsTime() { // Package relational only asks for its type here. Layout refuses to run it.
+			return t.call(EventFunction, &sql.Function{Params: takes(tTime), Result: tString, Declares: sql.Always(sql.Declared{Kind: sql.JSONB}),
+				Eval: func(_, _, _ value.Value) value.Value { return value.Null }}, args[0])
+		}
+		withTime := t.buildObject([]*sql.Expr{t.constant(value.String(sql.TimeField)), args[0]})
+		others := t.builder.derived(sql.Derived{Kind: sql.DerivedEvent}, sql.JSONB)
+		return t.DeclareAs(t.coalesce(t.call("json_concat", functions.JSONConcat, others, withTime), withTime), sql.JSONB)
+	})
+}
+
+var errEventAboveScan = sql.Errorf("a whole event can be read only from the dataset itself: select to_jsonb(t) in a subquery over it")
+
 // derived returns the expression that reads d.
 func (b *builder) derived(d sql.Derived, kind sql.DeclaredKind) *sql.Expr {
 	result := tBool
-	if d.Kind == sql.DerivedObject {
+	if d.Kind == sql.DerivedObject || d.Kind == sql.DerivedEvent {
 		result = tString
 	}
 	same := func(v, _, _ value.Value) value.Value { return v }
@@ -190,7 +212,7 @@ func (b *builder) NoMembersOfKeys(keys []*sql.Expr, named []string, over map[*sq
 		b.Work(len(b.nodes))
 		for _, e := range b.nodes {
 			name := e.Name
-			if derived, isDerived := sql.DerivedOf(name); isDerived && derived.Kind != sql.DerivedMatch {
+			if derived, isDerived := sql.DerivedOf(name); isDerived && !derived.ReadsAnyField() {
 				name = derived.Argument + "."
 			}
 			if e.IsField() && over[e] == nil && strings.HasPrefix(name, key.Name+".") && !slices.Contains(named, e.Name) {

@@ -253,6 +253,9 @@ func init() {
 		})
 	})
 	define("array_replace", 3, 3, nil, func(t *Binder, args []*sql.Expr) *sql.Expr {
+		if args[2].IsAmbiguous() && hasOpenElements(t.arrayLike(args[0], args[1])) && !t.beforeObjects {
+			return t.searching("array_replace_quoted", sql.Function{Result: tString, Declares: functions.LikeArgument}, args, functions.ReplaceWithQuoted)
+		}
 		args[2] = t.orJSONNull(t.elementJSON(t.Typed(t.elementLike(args[2], t.arrayLike(args[0], args[1])))))
 		return t.searching("array_replace", sql.Function{Result: tString, Declares: functions.LikeArgument}, args, functions.ReplaceElements)
 	})

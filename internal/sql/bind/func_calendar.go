@@ -28,10 +28,7 @@ func init() {
 		}
 		return t.inZone(name, t.makeTimestamp(args))
 	})
-	define("to_timestamp", 1, 2, nil, func(t *Binder, args []*sql.Expr) *sql.Expr {
-		if len(args) == 1 {
-			return t.call("to_timestamp", functions.Times["to_timestamp"], args...)
-		}
+	define("to_timestamp", 2, 2, nil, func(t *Binder, args []*sql.Expr) *sql.Expr {
 		t.useZone("to_timestamp of a string", nil)
 		return t.readTime("read_timestamp", args[0], args[1], true)
 	})

@@ -13,7 +13,7 @@ import (
 
 // These are the string functions that are made of others.
 func init() {
-	define("format", 1, maxArguments, functions.OneString, (*Binder).format)
+	define("format", 1, MaxArguments, functions.OneString, (*Binder).format)
 	define("overlay", 3, 4, takes(tString, tString, tNumber, tNumber), func(t *Binder, args []*sql.Expr) *sql.Expr {
 		s, with, start := args[0], args[1], args[2]
 		length := t.scalar("length", []*sql.Expr{with})
@@ -31,13 +31,13 @@ func init() {
 	define("quote_nullable", 1, 1, nil, func(t *Binder, args []*sql.Expr) *sql.Expr {
 		return t.coalesce(t.scalar("quote_literal", args), t.constant(value.String("NULL")))
 	})
-	define("num_nulls", 1, maxArguments, nil, func(t *Binder, args []*sql.Expr) *sql.Expr { return t.countNulls(args, false) })
-	define("num_nonnulls", 1, maxArguments, nil, func(t *Binder, args []*sql.Expr) *sql.Expr { return t.countNulls(args, true) })
+	define("num_nulls", 1, MaxArguments, nil, func(t *Binder, args []*sql.Expr) *sql.Expr { return t.countNulls(args, false) })
+	define("num_nonnulls", 1, MaxArguments, nil, func(t *Binder, args []*sql.Expr) *sql.Expr { return t.countNulls(args, true) })
 }
 
 func (b *builder) countNulls(args []*sql.Expr, negate bool) *sql.Expr {
 	ones := sql.Map(args, func(arg *sql.Expr) *sql.Expr {
-		return b.call("to_integer", functions.ToInteger, b.notIf(negate, b.isNull(arg)))
+		return b.call("to_integer", functions.ToInteger, b.notIf(negate, b.isNull(b.orObject(arg))))
 	})
 	return joinAll(ones, func(left, right *sql.Expr) *sql.Expr { return b.arithmetic(sql.OpAdd, left, right) })
 }

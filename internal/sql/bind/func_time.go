@@ -4,9 +4,12 @@ import (
 	"math"
 	"math/big"
 
+	pg "github.com/pganalyze/pg_query_go/v6"
+
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/sql"
 	"github.com/lanternwatch/shardlog/internal/sql/functions"
+	"github.com/lanternwatch/shardlog/internal/sql/parse"
 )
 
 // unitArgument returns the unit that a constant such as 'minutes' names.
@@ -64,10 +67,6 @@ func (b *builder) dateTrunc(to, t *sql.Expr) *sql.Expr {
 
 // dateBin takes (width, time) and perhaps an origin.
 func (b *builder) dateBin(name string, args []*sql.Expr, defaultOrigin int64) *sql.Expr {
-	if name == "time_bucket" && len(args) == 3 && isText(args[2]) && sql.ZoneOf(args[2].Value) != nil {
-		local := b.inZone(args[2], b.asInstant(b.Only(args[1], tTime, name)))
-		return b.inZone(args[2], b.dateBin(name, []*sql.Expr{args[0], local}, defaultOrigin))
-	}
 	width, origin := b.Coerce(args[0], tInterval, name), b.constant(value.Time(defaultOrigin))
 	if len(args) > 2 {
 		origin = args[2]
@@ -84,17 +83,40 @@ func (b *builder) dateBin(name string, args []*sql.Expr, defaultOrigin int64) *s
 		return b.call("date_bin_any", functions.BinAnyWidth, args[1], width, origin)
 	case width.IsNull() || origin.IsNull():
 		return b.null(tTime)
-	case width.Value.Months() != 0:
-		b.Fail("%s can't use months or years; use date_trunc", name)
-	case width.Value.Nanos() <= 0 || width.Value.Nanos() > functions.MaxBucketWidth:
-		b.Fail("%s needs a width above zero and at most 100 years", name)
 	}
+	b.checkWidth(name, width.Value)
 	return b.bucket(args[1], width.Value.Nanos(), origin.Value.Nanos())
+}
+
+func (b *builder) checkWidth(function string, width value.Value) {
+	switch {
+	case width.Months() != 0:
+		b.Fail("%s can't use months or years; use date_trunc", function)
+	case !functions.IsBucketWidth(width):
+		b.Fail("%s needs a width above zero and at most 100 years", function)
+	}
 }
 
 func (b *builder) bucket(t *sql.Expr, width, origin int64) *sql.Expr {
 	origin = (origin%width + width) % width
 	return b.call("date_bin", functions.Bucket, t, b.constant(value.Interval(0, width)), b.constant(value.Time(origin)))
+}
+
+// fromSeconds is to_timestamp of a number. A driver may send a float parameter as a numeric, and arithmetic may then
+// hide that it was a float. So whatever is computed from a parameter rounds as a float does, unless it is cast to numeric.
+func (t *Binder) fromSeconds(node *pg.Node) *sql.Expr {
+	seconds, hasParam := t.Bind(node), false
+	parse.Walk(node, func(m any) {
+		_, isParam := m.(*pg.ParamRef)
+		hasParam = hasParam || isParam
+	})
+	switch {
+	case t.beforeObjects || seconds.DeclaredType().Kind == sql.Integer || parse.LastName(node.GetTypeCast().GetTypeName().GetNames()) == "numeric":
+		return t.call("to_timestamp", functions.Times["to_timestamp"], seconds)
+	case hasParam:
+		return t.call("rounded_timestamp", functions.RoundedTimestamp, seconds)
+	}
+	return t.call("timestamp_by_type", functions.TimestampByType, seconds)
 }
 
 // floor recognises buckets of seconds since the epoch, which is how Grafana groups by time.

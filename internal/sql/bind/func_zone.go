@@ -2,6 +2,8 @@ package bind
 
 import (
 	"strconv"
+	"strings"
+	"unicode"
 
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/sql"
@@ -54,6 +56,45 @@ func (b *builder) dateTruncInZone(unit, t, name *sql.Expr) *sql.Expr {
 		f.Grid = functions.FixedGrid(sql.GCD(width, int64(z.Step)))
 	}
 	return b.call("local_trunc_"+strconv.FormatInt(width, 10), f, t, name)
+}
+
+// timeBucket is time_bucket, whose third argument, if any, is a zone or an origin.
+func (b *builder) timeBucket(args []*sql.Expr) *sql.Expr {
+	const name = "time_bucket"
+	fromOrigin := func() *sql.Expr { return b.dateBin(name, args, functions.TimescaleOrigin) }
+	if len(args) == 2 {
+		return fromOrigin()
+	}
+	switch third := args[2]; {
+	case isText(third) && sql.ZoneOf(third.Value) != nil:
+		return b.bucketInZone(args[0], args[1], third)
+	case b.beforeObjects || third.IsNull() || third.Temporal || third.Type != tAny && third.Type != tString:
+		return fromOrigin()
+	case !third.IsConst(): // Each event has its own, which may be either.
+		isZone := b.call("is_zone", functions.IsZone, third)
+		return b.choose([]*sql.Expr{isZone}, []*sql.Expr{b.bucketInZone(args[0], args[1], third), fromOrigin()})
+	case strings.IndexFunc(third.Value.Str(), unicode.IsLetter) == 0 && b.isoTime(third.Value.Str()) == third.Value.Str():
+		b.constantZone(third) // It is no time, so this refuses it as a zone.
+	}
+	return fromOrigin()
+}
+
+// bucketInZone is time_bucket(width, t, zone).
+func (b *builder) bucketInZone(width, t, name *sql.Expr) *sql.Expr {
+	t = b.asInstant(b.Only(t, tTime, "time_bucket"))
+	if namesUTC(name) {
+		return b.inZone(name, b.dateBin("time_bucket", []*sql.Expr{width, b.inZone(name, t)}, functions.TimescaleOrigin))
+	}
+	width = b.Coerce(width, tInterval, "time_bucket")
+	z := b.constantZone(name)
+	f := functions.LocalBucket(z)
+	if width.IsConst() && !width.IsNull() {
+		b.checkWidth("time_bucket", width.Value)
+		if z != nil {
+			f.Rising, f.Grid = true, functions.FixedGrid(sql.GCD(sql.GCD(width.Value.Nanos(), functions.TimescaleOrigin), int64(z.Step)))
+		}
+	}
+	return b.call("local_bucket", f, t, width, name)
 }
 
 // timesOfLocalComparison bounds the times at which f op limit can be true, if f

@@ -7,16 +7,26 @@ import (
 	"github.com/lanternwatch/shardlog/internal/sql/parse"
 )
 
-// Guard narrows a condition that MayLoseDigits, so that a term without a result is unknown: neither it nor its
-// negation matches. The delete's rehearsal met no such event, but one may have been saved since.
+// Guard narrows a condition for the events that are saved between its check and the delete itself. The check met no event
+// for which a term has no result, and without force no event in doubt. One that has come since is left, as if it came just after.
 func Guard(c *sql.Condition, s *parse.Statement, m *sql.Meter) (err error) {
 	defer Catch(&err)
-	t := Binder{Statement: s, builder: builder{inDelete: true, inGuard: true, meter: m}}
-	_, checked := t.Where(s.Tree.WhereClause)
-	if checked == nil {
+	var t *Binder
+	var guard *sql.Expr
+	if c.Dialect >= sql.DialectObjects && sql.Options(s.Resolved).Has(sql.BeyondDoubt) {
+		t = warningBinder(c.Dialect, s, m)
+		t.inGuard = true
+		guard = t.sureMatches(sql.UnknownTypes, new(sql.Doubts))
+	} else if c.MayLoseDigits {
+		t = &Binder{Statement: s, builder: deleteBuilder(c.Dialect, s, m)}
+		t.inGuard = true
+		if _, checked := t.Where(s.Tree.WhereClause); checked != nil {
+			guard = t.ifComputed(checked)
+		}
+	}
+	if guard == nil || c.Written == nil {
 		return nil
 	}
-	guard := t.ifComputed(checked)
 	scan := Layout{forDelete: true, Fields: c.Fields}
 	scan.Place(guard)
 	slots := slices.Compact(slices.Sorted(slices.Values(slices.Concat(c.Written.Slots, guard.Slots))))

@@ -287,15 +287,15 @@ func init() {
 		define(prefix+"_array_length", 1, 1, nil, func(t *Binder, args []*sql.Expr) *sql.Expr {
 			return t.call("json_array_length", functions.JSONArrayLength, t.asJSON(args[0]))
 		})
-		define(prefix+"_extract_path", 2, maxArguments, nil, func(t *Binder, args []*sql.Expr) *sql.Expr {
+		define(prefix+"_extract_path", 2, MaxArguments, nil, func(t *Binder, args []*sql.Expr) *sql.Expr {
 			return t.descendant(args[0], t.arrayOf(args[1:]))
 		})
-		define(prefix+"_extract_path_text", 2, maxArguments, nil, func(t *Binder, args []*sql.Expr) *sql.Expr {
+		define(prefix+"_extract_path_text", 2, MaxArguments, nil, func(t *Binder, args []*sql.Expr) *sql.Expr {
 			return t.unquoted(t.descendant(args[0], t.arrayOf(args[1:])))
 		})
 		define("to_"+prefix, 1, 1, nil, func(t *Binder, args []*sql.Expr) *sql.Expr { return t.DeclareAs(t.toJSON(args[0]), kind) })
-		define(prefix+"_build_object", 0, maxArguments, nil, func(t *Binder, args []*sql.Expr) *sql.Expr { return t.DeclareAs(t.buildObject(args), kind) })
-		define(prefix+"_build_array", 0, maxArguments, nil, func(t *Binder, args []*sql.Expr) *sql.Expr {
+		define(prefix+"_build_object", 0, MaxArguments, nil, func(t *Binder, args []*sql.Expr) *sql.Expr { return t.DeclareAs(t.buildObject(args), kind) })
+		define(prefix+"_build_array", 0, MaxArguments, nil, func(t *Binder, args []*sql.Expr) *sql.Expr {
 			elements := sql.Map(args, t.toJSON)
 			return t.DeclareAs(t.joinElements(elements), kind)
 		})

@@ -61,6 +61,9 @@ func (l *Layout) Place(e *sql.Expr) {
 	if e.IsCall(sql.SearchEvent) {
 		panic(errSearchAboveScan)
 	}
+	if e.IsCall(EventFunction) {
+		panic(errEventAboveScan)
+	}
 	if e.Op == sql.OpSlot {
 		if e.Source == nil {
 			e.Slot = l.slotOf(e.Name)
@@ -74,7 +77,7 @@ func (l *Layout) Place(e *sql.Expr) {
 	}
 	slices.Sort(e.Slots)
 	e.Slots = slices.Clone(slices.Compact(e.Slots))
-	if e.MayPassOver() && !e.Lenient {
+	if (e.Op == sql.OpIn || e.Op == sql.OpByType || e.Op > sql.OpNot) && !e.Lenient {
 		e.Warn = l.Warning(e)
 	}
 }
@@ -104,7 +107,7 @@ func (b *builder) OverRows(e *sql.Expr, plan *sql.Plan, over map[*sql.Expr]*sql.
 		derived, _ := sql.DerivedOf(e.Name)
 		b.Fail("the field %q must appear in GROUP BY or be used in an aggregate", cmp.Or(derived.Argument, e.Name))
 	case e.Op == sql.OpAggregate:
-		made = sql.Expr{Op: sql.OpSlot, Type: e.Type, Declared: e.Declared, Slot: len(plan.Keys) + len(plan.Aggs), Source: e.Agg}
+		made = sql.Expr{Op: sql.OpSlot, Type: e.Type, Declared: e.Declared, Slot: len(plan.Keys) + len(plan.Aggs), Source: e.Agg, ByBytes: e.ByBytes}
 		plan.Aggs = append(plan.Aggs, e.Agg)
 	default:
 		made.Args = make([]*sql.Expr, len(e.Args))

@@ -37,11 +37,32 @@ type inference struct {
 
 // argumentTypes is for the functions that have no signature in a table.
 var argumentTypes = map[string][]value.Type{
-	"date_bin": {tInterval, tTime, tTime}, "time_bucket": {tInterval, tTime, tTime}, "date_trunc": {tString, tTime, tString},
+	"date_bin": {tInterval, tTime, tTime}, "time_bucket": {tInterval, tTime}, "date_trunc": {tString, tTime, tString},
 	"extract": {tString, tTime}, "date_part": {tString, tTime}, "substring": {tString, tNumber, tNumber},
 	"to_char": {tTime, tString}, "floor": {tNumber}, "log": {tNumber, tNumber}, "mod": {tNumber, tNumber},
 	"timezone": {tString, tTime}, "sum": {tNumber}, "avg": {tNumber},
 	"percentile_disc": {tNumber}, "percentile_cont": {tNumber}, "approx_percentile": {tNumber, tNumber},
+}
+
+var textArray, anyJSON = sql.Param{Type: tString, Array: true, Quoted: true}, sql.Param{Type: tString, JSON: sql.JSONB, Example: "{}"}
+
+// structuredArguments is for the functions that take arrays or JSON.
+var structuredArguments = map[string][]sql.Param{
+	"jsonb_set": {anyJSON, textArray, anyJSON}, "jsonb_object": {textArray, textArray}, "json_object": {textArray, textArray},
+}
+
+// subscripts types those of an array as numbers. One of JSON may be a key too.
+func (in *inference) subscripts(n *pg.A_Indirection) {
+	var indexes []*pg.Node
+	for _, step := range n.Indirection {
+		indexes = append(indexes, step.GetAIndices().GetLidx(), step.GetAIndices().GetUidx())
+	}
+	if !slices.ContainsFunc(indexes, func(index *pg.Node) bool { return in.open(index) != nil }) {
+		return
+	}
+	if e, err := in.translate(n.Arg); err == nil && (e.Declared.Kind == sql.Array || e.TypeOver(in.fields) == tString && !e.IsJSON()) {
+		in.wantAll(indexes, sql.Param{Type: tNumber})
+	}
 }
 
 // having comes first, with the select list's aliases in force. They are in force nowhere else.
@@ -68,11 +89,16 @@ func (in *inference) visit(m any) {
 	case *pg.TypeCast:
 		if names := n.TypeName.GetNames(); len(names) > 0 {
 			name := parse.LastName(names)
-			wallClock := map[string]sql.DeclaredKind{"date": sql.Date, "timestamp": sql.Timestamp}[name]
+			wallClock := map[string]sql.DeclaredKind{"date": sql.Date, "timestamp": sql.Timestamp, "time": sql.TimeOfDay}[name]
 			json := map[string]sql.DeclaredKind{"json": sql.JSON, "jsonb": sql.JSONB}[name]
 			isDouble := name == "float8" || name == "double"
-			in.want(n.Arg, sql.Param{Type: castTypes[name], Array: n.TypeName.ArrayBounds != nil, WallClock: wallClock, JSON: json, Double: isDouble, Example: examples[name]})
+			p := sql.Param{Type: castTypes[name], WallClock: wallClock, JSON: json, UUID: name == "uuid", Double: isDouble, Example: examples[name]}
+			in.wantAll(n.Arg.GetAArrayExpr().GetElements(), p)
+			p.Array = n.TypeName.ArrayBounds != nil
+			in.want(n.Arg, p)
 		}
+	case *pg.A_Indirection:
+		in.subscripts(n)
 	case *pg.A_Expr:
 		in.infix(n)
 	case *pg.BoolExpr:
@@ -114,6 +140,17 @@ func (in *inference) visit(m any) {
 			in.want(n.Args[0], sql.Param{Type: tString, Example: "2000"})
 			in.want(n.Args[1], sql.Param{Type: tString, Example: "YYYY"})
 		}
+		for i, p := range structuredArguments[name] {
+			if i < len(n.Args) {
+				in.want(n.Args[i], p)
+			}
+		}
+		if name == "overlaps" {
+			in.compared(n.Args)
+		}
+		if name == "time_bucket" && len(n.Args) == 3 { // It may be a zone or an origin, so it stays open, as one beside a field of no type does.
+			in.want(n.Args[2], sql.Param{Field: name, Example: "UTC"})
+		}
 		for i := range min(len(types), len(n.Args)) {
 			in.want(n.Args[i], sql.Param{Type: types[i], Double: isDouble})
 		}
@@ -132,10 +169,14 @@ func (in *inference) infix(n *pg.A_Expr) {
 	var want value.Type
 	switch parse.LastName(n.Name) {
 	case "+", "-":
-		switch in.typeAmong(operands).Type {
-		case tTime:
+		switch other := in.typeAmong(operands); {
+		case other.Type == tTime && parse.LastName(n.Name) == "-" && in.open(n.Lexpr) != nil:
+			in.want(n.Lexpr, other)
+		case other.JSON != sql.Undeclared:
+			want = tString
+		case other.Type == tTime || other.WallClock == sql.TimeOfDay:
 			want = tInterval
-		case tInterval:
+		case other.Type == tInterval:
 			want = tTime
 		default:
 			want = tNumber
@@ -144,7 +185,7 @@ func (in *inference) infix(n *pg.A_Expr) {
 		want = tNumber
 	case "->", "->>", "?":
 	case "#>", "#>>", "#-", "?|", "?&":
-		in.want(n.Rexpr, sql.Param{Type: tString, Array: true, Quoted: true})
+		in.want(n.Rexpr, textArray)
 	case "@>", "<@", "&&":
 		onlyArrays := parse.LastName(n.Name) == "&&"
 		in.collection(n.Lexpr, n.Rexpr, onlyArrays)
@@ -225,8 +266,14 @@ func (in *inference) typeAmong(nodes []*pg.Node) (p sql.Param) {
 			})}
 			if found.Type != tAny {
 				found.Quoted = e.Type == tAny
-				if isWallClock(e) {
+				if isWallClock(e) || e.Declared.Kind == sql.TimeOfDay {
 					found.WallClock = e.Declared.Kind
+				}
+				if e.Declared.Kind == sql.TimeOfDay {
+					found.Example = "00:00" // A quoted one takes the type beside it.
+				}
+				if isUUID(e) {
+					found.UUID, found.Example = true, examples["uuid"]
 				}
 				if e.IsJSON() {
 					found.JSON, found.Example = e.Declared.Kind, "{}"

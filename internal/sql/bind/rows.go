@@ -41,7 +41,7 @@ func (c *RowCompiler) Slot(slot int, name string, like []*sql.Expr) *sql.Expr {
 		Weight: nodeWeight + len(name), Aggregated: true, IntegerCast: len(like) > 0, ClockSpan: len(like) > 0}
 	c.t.noteMixedTimes(like)
 	for _, from := range like {
-		e.Temporal = e.Temporal || from.Temporal
+		e.Temporal, e.ByBytes = e.Temporal || from.Temporal, e.ByBytes || from.ByBytes
 		e.IntegerCast, e.ClockSpan = e.IntegerCast && from.IntegerCast, e.ClockSpan && isClockSpan(from)
 		e.Quotient = cmp.Or(e.Quotient, from.Quotient)
 	}
@@ -104,7 +104,7 @@ func (c *RowCompiler) CompileAggregate(node *pg.Node, slotFor func(*sql.Agg) int
 		made := *e
 		made.Slots, made.Args = nil, slices.Clone(e.Args)
 		if e.Op == sql.OpAggregate {
-			made = sql.Expr{Op: sql.OpSlot, Type: e.Type, Declared: e.Declared, Slot: slotFor(e.Agg), Source: e.Agg}
+			made = sql.Expr{Op: sql.OpSlot, Type: e.Type, Declared: e.Declared, Slot: slotFor(e.Agg), Source: e.Agg, ByBytes: e.ByBytes}
 			c.layout.Place(e.Agg.Arg)
 			c.layout.Place(e.Agg.Filter)
 			if e.Agg.Warn == 0 {
@@ -162,6 +162,9 @@ func (c *RowCompiler) Refusal(w sql.Warnings) error {
 func (c *RowCompiler) Explain(w sql.Warnings) []string {
 	return (&sql.Plan{Sites: c.layout.Sites, TextWarnings: c.t.TextWarnings}).Explain(w)
 }
+
+// SetOptions gives the compiler the options of its statement.
+func (c *RowCompiler) SetOptions(options sql.Options) { c.t.options = options }
 
 // TakeSamples says that the parameters are only samples, so that nothing will be evaluated.
 func (c *RowCompiler) TakeSamples() { c.t.sampling = true }

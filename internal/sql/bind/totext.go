@@ -53,7 +53,7 @@ func (b *builder) forConcatenating(e *sql.Expr) *sql.Expr {
 // concatenation is left || right.
 func (b *builder) concatenation(left, right *sql.Expr) *sql.Expr {
 	switch {
-	case b.inDelete: // Its search for doubts is a query.
+	case b.isSilent(): // Its search for doubts has these caveats.
 	case left.MayHoldArray() && (right.MayHoldArray() || IsArrayLiteral(right)):
 		left = b.withCaveat(left, functions.JoinedArrays, right)
 	case right.MayHoldArray() && IsArrayLiteral(left):

@@ -12,6 +12,9 @@ const TryFunction = "try"
 func init() {
 	define(TryFunction, 1, 1, nil, func(t *Binder, args []*sql.Expr) *sql.Expr {
 		t.refuseInDelete("try()")
+		if args[0].IsField() { // All who read the field share its node, so the mark needs another.
+			args[0] = t.coalesce(args[0])
+		}
 		return t.lenient(args[0], map[*sql.Expr]*sql.Expr{})
 	})
 }
@@ -25,7 +28,7 @@ func (b *builder) lenient(e *sql.Expr, done map[*sql.Expr]*sql.Expr) *sql.Expr {
 	if done[e] == nil {
 		made := *e
 		made.Args = sql.Map(e.Args, func(arg *sql.Expr) *sql.Expr { return b.lenient(arg, done) })
-		made.Lenient = e.MayPassOver() && (e.Fn == nil || e.Fn.Caveat == nil)
+		made.Lenient = e.Fn == nil || e.Fn.Caveat == nil
 		if e.Redeclares != nil {
 			made.Redeclares = b.lenient(e.Redeclares, done)
 		}

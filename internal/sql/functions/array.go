@@ -133,6 +133,12 @@ func ReplaceElements(array string, isWanted func(string) bool, with value.Value)
 	return value.String(jsontext.ArrayOf(elements))
 }
 
+// ReplaceWithQuoted is ReplaceElements for a quoted literal, which takes the type of the array's elements if it can.
+func ReplaceWithQuoted(array string, isWanted func(string) bool, literal value.Value) value.Value {
+	typed := literalLike(value.String(jsontext.ArrayOf([]string{jsontext.Quote(literal.Str())})), value.String(array)).Str()
+	return ReplaceElements(array, isWanted, value.String(typed[1:len(typed)-1]))
+}
+
 func ArrayToString(d sql.Declared, array string, separator, forNull value.Value) (value.Value, sql.Problem) {
 	if separator.Kind() != value.KindString {
 		return value.Null, sql.NoProblem

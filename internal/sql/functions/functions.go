@@ -13,9 +13,9 @@ func Plain(name string) *sql.Function {
 }
 
 // Picking makes greatest (sign 1) or least (-1) of two, which skip NULLs.
-func Picking(sign int, collation sql.Collation) *sql.Function {
+func Picking(sign int, order func(a, b value.Value) int) *sql.Function {
 	return &sql.Function{Params: takes(tAny, tAny), AcceptsNull: true, OnNull: sql.NullIsPlain, Eval: func(a, b, _ value.Value) value.Value {
-		if a.IsNull() || !b.IsNull() && collation.Order(b, a)*sign > 0 {
+		if a.IsNull() || !b.IsNull() && order(b, a)*sign > 0 {
 			return b
 		}
 		return a

@@ -329,3 +329,15 @@ func withPart(text string, steps []string, part string, create bool) (changed st
 	}
 	return jsontext.ArrayOf(elements), ok
 }
+
+// FieldType is typeof for a field and its DerivedHasMembers. It is NULL only if the event has neither.
+var FieldType = &sql.Function{Params: takes(tAny, tAny), Result: tString, AcceptsNull: true, OnNull: sql.NullIsPlain,
+	Eval: func(v, hasMembers, _ value.Value) value.Value {
+		switch {
+		case !v.IsNull():
+			return value.String(v.Type().String())
+		case !hasMembers.IsNull():
+			return value.String("object")
+		}
+		return value.Null
+	}}

@@ -1,6 +1,7 @@
 package functions
 
 import (
+	"math"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/numeric"
@@ -40,6 +41,40 @@ var BucketNumber = &sql.Function{Params: takes(tTime, tInterval), Result: tNumbe
 		}
 		return value.Int(n)
 	}}
+
+// ToMicrosecond cuts a time to whole microseconds.
+var ToMicrosecond = &sql.Function{Params: takes(tTime), Result: tTime, Declares: LikeArgument, Rising: true,
+	Eval: func(t, _, _ value.Value) value.Value {
+		return Bucket.Eval(t, value.Interval(0, sql.Microsecond), value.Time(0))
+	}}
+
+// RoundedTimestamp is PostgreSQL's to_timestamp. It counts from 2000 as PostgreSQL does, so that it rounds alike.
+var RoundedTimestamp = &sql.Function{Params: takes(tNumber), Result: tTime, Eval: func(seconds, _, _ value.Value) value.Value {
+	const secondsTo2000 = 946684800
+	micros := math.RoundToEven((seconds.Float() - secondsTo2000) * 1e6)
+	if math.Abs(seconds.Float()) > 1e10 {
+		return value.Null
+	}
+	nanos := sql.IntArithmetic(sql.OpMul, int64(micros)+secondsTo2000*1e6, sql.Microsecond)
+	if nanos.IsNull() {
+		return nanos
+	}
+	return value.Time(nanos.Int())
+}}
+
+// TimestampByType is RoundedTimestamp for a float, and for a numeric with digits past a nanosecond, which only a
+// float or a rounded quotient has. Any other number of seconds is a time exactly.
+var TimestampByType = &sql.Function{Params: takes(tNumber), Result: tTime, Eval: func(seconds, b, c value.Value) value.Value {
+	isExact := seconds.Kind() == value.KindInt
+	if !isExact && !seconds.IsDouble() {
+		d := seconds.Decimal()
+		isExact = d.Scale() <= 9 || d.Round(9, numeric.TowardZero).Cmp(d) == 0
+	}
+	if isExact {
+		return Times["to_timestamp"].Eval(seconds, b, c)
+	}
+	return RoundedTimestamp.Eval(seconds, b, c)
+}}
 
 // TruncMonths rounds a time down to a multiple of some months.
 var TruncMonths = &sql.Function{Params: takes(tTime, tNumber), Result: tTime, Declares: timestampLikeArgument, Rising: true, Grid: FixedGrid(value.Day),

@@ -26,8 +26,8 @@ const (
 )
 
 // NewCondition is Condition for a delete that can still be refused.
-func NewCondition(ctx context.Context, text string, resolved map[string]string) (*sql.Condition, error) {
-	return parseCondition(sql.CurrentDialect, text, resolved, func() *sql.Meter { return conditionMeter(ctx, text) })
+func NewCondition(ctx context.Context, d sql.Dialect, text string, resolved map[string]string) (*sql.Condition, error) {
+	return parseCondition(d, text, resolved, func() *sql.Meter { return conditionMeter(ctx, text) })
 }
 
 func conditionMeter(ctx context.Context, text string) *sql.Meter {
@@ -44,13 +44,13 @@ func conditionMeter(ctx context.Context, text string) *sql.Meter {
 }
 
 // Doubts says what could make a new delete's condition match an event that PostgreSQL would keep.
-func Doubts(ctx context.Context, text string, resolved map[string]string, types sql.FieldTypes) (sql.Doubts, error) {
+func Doubts(ctx context.Context, d sql.Dialect, text string, resolved map[string]string, types sql.FieldTypes) (sql.Doubts, error) {
 	s, err := parse.Condition(text, resolved)
 	if err != nil {
 		return sql.Doubts{}, err
 	}
 	// NewCondition has bounded its memory.
-	return bind.Doubts(s, sql.NewPlanningMeter(ctx, func(int64) error { return nil }), types)
+	return bind.Doubts(d, s, sql.NewPlanningMeter(ctx, func(int64) error { return nil }), types)
 }
 
 func parseCondition(d sql.Dialect, text string, resolved map[string]string, newMeter func() *sql.Meter) (*sql.Condition, error) {
@@ -62,7 +62,7 @@ func parseCondition(d sql.Dialect, text string, resolved map[string]string, newM
 		return nil, err
 	}
 	condition, err := bind.Condition(d, s, newMeter())
-	if err != nil || d < sql.DialectTyped || !condition.MayLoseDigits {
+	if err != nil || d < sql.DialectTyped {
 		return condition, err
 	}
 	if err := bind.Guard(condition, s, newMeter()); err != nil {

@@ -26,6 +26,7 @@ func cutKey(p *sql.Plan) *sql.Expr {
 // finish splits the plan's expressions into the scan part and the result part.
 func (p *planner) finish() *sql.Plan {
 	out := p.out // a copy, so that the plan does not keep the planner alive
+	p.PlanOrdering(&out)
 	var results []**sql.Expr
 	if out.Having != nil {
 		results = append(results, &out.Having)
@@ -48,7 +49,7 @@ func (p *planner) finish() *sql.Plan {
 	for i, key := range out.Keys {
 		weight += key.Weight
 		if !key.IsConst() {
-			over[key] = &sql.Expr{Op: sql.OpSlot, Type: key.Type, Declared: key.Declared, Slot: i, Source: key}
+			over[key] = &sql.Expr{Op: sql.OpSlot, Type: key.Type, Declared: key.Declared, Slot: i, Source: key, ByBytes: key.ByBytes}
 		}
 	}
 	if out.Grouped {
@@ -80,9 +81,14 @@ func (p *planner) finish() *sql.Plan {
 		p.WarnOfText(sql.RealWarning)
 	}
 	out.CutKey, out.InnerStarts = cutKey(&out), p.InnerStarts(out.Aggs)
+	out.Filter = p.WarningOfObjects(&out)
+	_, out.Unlimited = sql.Options(p.Statement.Resolved).CheckedDialect()
 	out.TextWarnings, out.ZoneUses, out.Bytes = p.TextWarnings, p.ZoneUses, p.Spent
 
 	var l bind.Layout
+	for _, probe := range out.Ordering.Probes { // They come first, so that each has a bit of its own.
+		l.Place(probe)
+	}
 	l.Place(out.Filter)
 	for _, key := range out.Keys {
 		l.Place(key)
@@ -107,6 +113,9 @@ func (p *planner) finish() *sql.Plan {
 
 func fingerprint(p *sql.Plan, identity []byte) sql.Fingerprint {
 	text := fmt.Appendf(make([]byte, 0, 512), "dialect %d grouped %t star %t nodes %x\n", sql.CurrentDialect, p.Grouped, p.Star, sha256.Sum256(identity))
+	if p.Unlimited {
+		text = fmt.Appendln(text, "unlimited")
+	}
 	if p.Filter != nil {
 		text = fmt.Appendln(text, "where", p.Filter)
 	}

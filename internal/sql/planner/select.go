@@ -227,7 +227,7 @@ func (p *planner) rowCount(clause string, node *pg.Node, absent int64) int64 {
 		return absent
 	}
 	e = p.Converted(e, "int8", value.TypeNumber)
-	if !e.IsConst() || e.Value.Int() < 0 {
+	if !e.IsConst() || e.Value.Int() < 0 && !p.Statement.Sampled {
 		p.Fail("%s needs a constant from 0 to 2^63 - 1", clause)
 	}
 	return e.Value.Int()

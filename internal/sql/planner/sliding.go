@@ -17,7 +17,8 @@ type Sliding struct {
 	unbounded *sql.Plan
 	bounds    []timeBound
 	// fixed has the other quoted times, such as date_bin's origin. The plan holds only for these.
-	fixed []bind.FilledPlaceholder
+	fixed   []bind.FilledPlaceholder
+	options sql.Options
 }
 
 // timeBound is "time op limit", where the limit is now() + offset, or else one of a Template's times.
@@ -39,7 +40,7 @@ func NewSliding(s *parse.Statement, m *sql.Meter) *Sliding {
 	var refused error // Plan will say why
 	defer bind.Catch(&refused)
 
-	sliding, where := new(Sliding), s.Tree.WhereClause
+	sliding, where := &Sliding{options: s.Resolved}, s.Tree.WhereClause
 	others := slices.DeleteFunc(terms(nil, where), func(term *pg.Node) bool {
 		bounds := boundsOf(bind.NewBinder(s, m, anyNow, nil), term)
 		sliding.bounds = append(sliding.bounds, bounds...)
@@ -150,7 +151,7 @@ func (s *Sliding) At(now int64, f parse.Template) *sql.Plan {
 		if !sql.EventTimes.Contains(now) || !sql.EventTimes.Contains(limit) {
 			return nil
 		}
-		plan.Range = plan.Range.Intersect(bind.TimesWhere(bound.op, limit, limit+1))
+		plan.Range = plan.Range.Intersect(bind.TimesWhere(bound.op, limit, limit+bind.ShownSpan(s.options, limit)))
 	}
 	return &plan
 }

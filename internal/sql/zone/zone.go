@@ -9,6 +9,7 @@ import (
 	"crypto/sha256"
 	_ "embed"
 	"io"
+	"math"
 	"regexp"
 	"strconv"
 	"strings"
@@ -136,6 +137,15 @@ func gcd(a, b time.Duration) time.Duration {
 
 // Offset returns how many nanoseconds the zone is ahead of UTC at an instant.
 func (z *Zone) Offset(utc int64) int64 { return z.offsetAt(time.Unix(0, utc)) }
+
+// LastChange returns the latest instant, up to utc, at which the offset may have changed, or the least int64 if there is none.
+func (z *Zone) LastChange(utc int64) int64 {
+	start, _ := time.Unix(0, utc).In(z.location).ZoneBounds()
+	if start.IsZero() {
+		return math.MinInt64
+	}
+	return min(start.UnixNano(), utc)
+}
 
 func (z *Zone) offsetAt(t time.Time) int64 {
 	_, seconds := t.In(z.location).Zone()

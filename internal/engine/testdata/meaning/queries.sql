@@ -616,3 +616,6 @@ SELECT approx_count_distinct(hex), count(DISTINCT coalesce(lower(hex), small)) F
 SELECT approx_percentile(note, 0.9), approx_percentile(who, 0.9) FROM d WHERE usual AND note IS NOT NULL GROUP BY small
 SELECT min(coalesce(missing, '[' || length(s) || ']')), max(coalesce(missing, '2026-03-21T12:00:00+0' || length(s) % 10 || ':00')) FROM d
 SELECT array_position('{1,t,a}', x), array_append(j, '7'), count(*) FROM d WHERE odd GROUP BY 1, 2
+SELECT try(x + 1), to_jsonb_event(time) IS NULL, count(*) FROM d WHERE odd GROUP BY 1, 2
+SELECT time_bucket('45 minutes', time, 'Europe/Paris'), max(to_timestamp(small * 0.001::float8)), count(*) FROM d GROUP BY 1
+SELECT array_replace(j, '1', '7'), count(*) FROM d WHERE odd GROUP BY 1

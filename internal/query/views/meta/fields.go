@@ -21,6 +21,6 @@ func AppendStored(stored, fields []string) []string {
 func SearchesEvents(fields []string) bool {
 	return slices.ContainsFunc(fields, func(field string) bool {
 		derived, _ := sql.DerivedOf(field)
-		return derived.Kind == sql.DerivedMatch
+		return derived.ReadsAnyField()
 	})
 }

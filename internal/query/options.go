@@ -1,0 +1,118 @@
+package query
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/lanternwatch/shardlog/internal/engine"
+	"github.com/lanternwatch/shardlog/internal/query/leaf"
+	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/sql"
+)
+
+// A statement is first planned as if its fields had no objects and no lookalikes, since few do. Each reply says what the
+// scanned snapshots know of those fields. If the plan lacks an option that they call for, the statement starts again with it.
+
+// replan ends a try whose plan lacks some options.
+type replan struct {
+	// hinted are options that follow from the fields' types. Setting one needlessly changes no answer.
+	hinted []string
+	// byBytes are the fields of the dataset that have shown a lookalike.
+	byBytes []string
+	dataset string
+}
+
+func (*replan) Error() string { return "the statement must be planned again" }
+
+// addTo returns some options with those that were missing.
+func (r *replan) addTo(options sql.Options) sql.Options {
+	return options.With(append(sql.Map(r.byBytes, sql.BytesOption), r.hinted...)...)
+}
+
+// optionsOf returns the options with which a request is first planned.
+func optionsOf(req *Request) sql.Options {
+	switch {
+	case req.checked != nil:
+		return sql.Checking(req.checked.dialect())
+	case req.Session != nil:
+		return microsecondTimes
+	}
+	return nil
+}
+
+var microsecondTimes = sql.Options{}.With(sql.MicrosecondTimes)
+
+// fieldHints has the types of those of a dataset's fields that have called for an option. It is immutable.
+// With it, only a node's first statement on such a field is scanned twice.
+type fieldHints map[string]shard.Types
+
+// missingOptions returns a replan if the fields' types call for options that are not set, and otherwise nil.
+func missingOptions(plan *sql.Plan, options sql.Options, types fieldHints) error {
+	if len(types) == 0 {
+		return nil
+	}
+	var missing []string
+	for _, name := range plan.Named[:len(plan.Named)-len(plan.GroupedAliases)] {
+		if types[name]&leaf.HasMembers != 0 && !options.Has(sql.ObjectOption(name)) {
+			missing = append(missing, sql.ObjectOption(name))
+		}
+	}
+	for _, name := range plan.Ordering.Unseen {
+		if types[name]&mayBeString != 0 && !options.Has(sql.StringOption(name)) {
+			missing = append(missing, sql.StringOption(name))
+		}
+	}
+	if missing == nil {
+		return nil
+	}
+	return &replan{hinted: missing}
+}
+
+const mayBeString = shard.String | shard.Unlisted
+
+// checkOptions is missingOptions by the snapshots that a scan has read. It keeps what it learns as hints.
+func (e *execution) checkOptions(reply *leaf.Reply) error {
+	var found fieldHints
+	for i, types := range reply.Known[:min(len(e.plan.Named), len(reply.Known))] {
+		name := e.plan.Named[i]
+		if types&leaf.HasMembers != 0 || types&mayBeString != 0 && slices.Contains(e.plan.Ordering.Unseen, name) {
+			if found == nil {
+				found = fieldHints{}
+			}
+			found[name] = types
+		}
+	}
+	err := missingOptions(e.plan, e.req.Resolved, found)
+	if err != nil {
+		earlier, _ := e.node.fieldHints.Get(e.req.Dataset)
+		hints := fieldHints{}
+		if len(earlier) < maxFieldHints {
+			maps.Copy(hints, earlier)
+		}
+		maps.Copy(hints, found)
+		e.node.fieldHints.Put(e.req.Dataset, hints, len(hints))
+	}
+	return err
+}
+
+// maxFieldHints bounds the hints of one dataset.
+const maxFieldHints = 256
+
+// checkOrder returns a replan if the result was ordered by content though a field has lookalikes. A composite
+// statement may order any column of its scans.
+func checkOrder(plan *sql.Plan, result *engine.Result, inComposite bool) error {
+	fields := plan.Ordering.ProbedLookalikes(result.Raised)
+	for _, c := range plan.Ordering.Columns {
+		at := c.Index
+		if at < 0 {
+			at = slices.IndexFunc(result.Columns, func(column engine.ResultColumn) bool { return column.Name == c.Fields[0] })
+		}
+		if at >= 0 && (c.IsSortKey || inComposite) && sql.MixesLookalikes(result.Rows, at) {
+			fields = append(fields, c.Fields...)
+		}
+	}
+	if fields == nil {
+		return nil
+	}
+	return &replan{byBytes: fields, dataset: plan.Dataset}
+}

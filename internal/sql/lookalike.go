@@ -1,0 +1,71 @@
+package sql
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/lanternwatch/shardlog/internal/base/value"
+)
+
+// A lookalike is text that begins as a time or an array does, and is neither, such as a log line that starts with a date.
+// Times go by their instants, and such text must go by its bytes beside them. No one order does both. So a field in which
+// a sort or an aggregate meets a lookalike is text: the statement starts again with BytesOption, and gives PostgreSQL's answer.
+
+// IsLookalike reports whether v is such text.
+func IsLookalike(v value.Value) bool {
+	s := v.Str()
+	beginsWithYear := len(s) > 4 && s[4] == '-' && strings.Trim(s[:4], "0123456789") == ""
+	return v.Kind() == value.KindString && (beginsWithYear || strings.HasPrefix(s, "[")) && ContentOf(v) == PlainText
+}
+
+// OrderOfPair orders two values as a field that had only those would be ordered.
+func OrderOfPair(a, b value.Value) int {
+	if IsLookalike(a) || IsLookalike(b) {
+		return ByText.Order(a, b)
+	}
+	return ByContent.Order(a, b)
+}
+
+// LookalikeProbe is always true, and raises its warning bit for a lookalike.
+var LookalikeProbe = &Function{Params: takes(tAny), Result: tBool, AcceptsNull: true,
+	EvalChecked: func(v, _, _ value.Value) (value.Value, Problem) {
+		if IsLookalike(v) {
+			return value.Bool(true), UnsuitableValue
+		}
+		return value.Bool(true), NoProblem
+	}}
+
+// Ordering says where a plan orders fields' strings by their content.
+type Ordering struct {
+	// Unseen are the fields whose order decides what the answer shows, while most of their values never reach it.
+	// Each that has StringOption has one of Probes, which are calls of LookalikeProbe in the plan's filter.
+	Unseen []string
+	Probes []*Expr
+	// Columns are those of the answer that go by content.
+	Columns []OrderedColumn
+}
+
+// OrderedColumn is a column of an answer that passes on the strings of some fields.
+type OrderedColumn struct {
+	// Index is its place, or -1 for one of those that * stands for, which has its one field's name.
+	Index  int
+	Fields []string
+	// IsSortKey is unset if only a composite statement that reads the answer may order it.
+	IsSortKey bool
+}
+
+// ProbedLookalikes returns the fields in which the probes have met a lookalike, given the scan's warnings.
+func (o *Ordering) ProbedLookalikes(w Warnings) (fields []string) {
+	for _, probe := range o.Probes {
+		if w&probe.Warn != 0 {
+			fields = append(fields, probe.Args[0].Name)
+		}
+	}
+	return fields
+}
+
+// MixesLookalikes reports whether a column has both a lookalike and a time or an array. Without both, either order gives the same.
+func MixesLookalikes(rows [][]value.Value, column int) bool {
+	return slices.ContainsFunc(rows, func(row []value.Value) bool { return IsLookalike(row[column]) }) &&
+		slices.ContainsFunc(rows, func(row []value.Value) bool { return ContentOf(row[column]) != PlainText })
+}

@@ -1,0 +1,36 @@
+# Planning again when a field's values call for it
+
+## The problem
+
+Three wrong answers came from facts that a plan cannot know from its text: a field is an object in some events (U3), a field mixes times with text that looks like them (BRK2), and the client sees only microseconds (U2). The right plan for the first two is slower, and few queries need it.
+
+## Options
+
+| Option | Why not, or why |
+| --- | --- |
+| Always plan for objects | Every `count(x)` and `IS NULL` would leave its kernel, and every plan would gain a filter. Not built. |
+| Ask for the known fields first, as qualified names do | A round trip to every shard before each query. Not built. |
+| Wrap each read of the field in a check | Collations, long integers and the kernels all look at whether an argument is a bare field. Not built. |
+| Plan without, and start again if the reply shows the need | Chosen. The reply already lists each named field's types, from the very snapshots that were scanned. |
+
+None of these was timed. The choice rests on ordinary queries keeping the same plans.
+
+## How it works
+
+`sql.Options` travel among the resolved names, so every node plans alike, and kept plans are keyed by them. The coordinator keeps hints of which fields have needed one, so only a node's first query on such a field scans twice.
+
+The warning for an object is a term of its own in the filter, which is always true. It follows the order of evaluation, so `typeof(error) = 'string' AND …` or a `CASE` avoids it. A block without members under that name decides the term by its header.
+
+Lookalikes are not hinted, because the answer would then depend on what a node had been asked before. Where every ordered value reaches the answer, the rows themselves are checked, which leaves `ORDER BY t, service` as it was. Otherwise a probe in the filter sees each selected event, and only for a field that has held strings. So `max(duration_ms)` has none.
+
+A later sort key under a `LIMIT` gets no probe. The first key lets the scan skip blocks, so the probe's result would depend on how events are stored.
+
+## Two builds at once
+
+The dialect is part of every plan's fingerprint, and a reply with another fingerprint is dropped. So an answer is wholly that of its coordinator's build. Deletes are stored in dialect 5 until `finalize`, and refused if dialect 6 would read them otherwise.
+
+## What went wrong on the way
+
+- The probe for lookalikes counted as a plain read of its field, so `max(try(error))` warned of objects.
+- The check of a delete still met the limit on `||`. Adding a warning copied the function, and the exact one was chosen by its address. A stored guard with that fault would have made blocks unreadable, so a guard now passes on no warning at all.
+- Rewriting `count(k) OVER (PARTITION BY k)` by the node's address changed the partition too. The generated comparison with PostgreSQL caught it.
