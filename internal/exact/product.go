@@ -7,6 +7,7 @@ import (
 	"slices"
 	"unsafe"
 
+	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/base/wire"
 )
 
@@ -34,6 +35,14 @@ func FloatFactor(x float64) Factor {
 		biased--
 	}
 	return Factor{int64(b)>>63 | 1, mantissa, biased - wideScale}
+}
+
+// NumberFactor returns an int64 as a Factor, and any other number as its nearest float64.
+func NumberFactor(v value.Value) Factor {
+	if v.Kind() == value.KindInt {
+		return IntFactor(v.Int())
+	}
+	return FloatFactor(v.Float())
 }
 
 // productDigits is how many digits a product of two mantissas can touch.
@@ -71,6 +80,14 @@ func (p *ProductSum) Add(a, b Factor) (grown int) {
 	d[3] += sign * int64(hi>>digitBits)
 	d[4] += sign * int64(top)
 	return grown + p.added()
+}
+
+// AddTimes is Add, repeated n times. A negative n takes the product away.
+func (p *ProductSum) AddTimes(a, b Factor, n int64) (grown int) {
+	times := IntFactor(n)
+	hi, lo := bits.Mul64(a.mantissa, times.mantissa)
+	sign := a.sign * times.sign
+	return p.Add(Factor{sign, lo, a.exponent}, b) + p.Add(Factor{sign, hi, a.exponent + 64}, b)
 }
 
 // reach makes room for the digits at the places from first up to end.

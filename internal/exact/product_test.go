@@ -43,3 +43,17 @@ func TestProductSumsAreExact(t *testing.T) {
 		}
 	}
 }
+
+func TestAProductCanBeAddedManyTimesOrTakenAway(t *testing.T) {
+	for _, n := range []int64{0, 1, -1, 12345, math.MaxInt64, math.MinInt64} {
+		for _, x := range []float64{0.1, -3, math.MaxFloat64, math.SmallestNonzeroFloat64} {
+			var sum ProductSum
+			sum.AddTimes(FloatFactor(x), IntFactor(-math.MaxInt64), n)
+			want := new(big.Rat).SetFloat64(x)
+			want.Mul(want, big.NewRat(-math.MaxInt64, 1)).Mul(want, new(big.Rat).SetInt64(n))
+			if sum.Rat().Cmp(want) != 0 {
+				t.Errorf("%d times the product with %g is %v", n, x, sum.Rat())
+			}
+		}
+	}
+}

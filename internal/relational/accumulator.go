@@ -11,6 +11,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/lanternwatch/shardlog/internal/base/value"
+	"github.com/lanternwatch/shardlog/internal/exact"
 	"github.com/lanternwatch/shardlog/internal/sketch"
 	"github.com/lanternwatch/shardlog/internal/sql"
 )
@@ -81,9 +82,6 @@ func (c *counter) add(count int64) {
 
 func (c *counter) result() value.Value { return value.Int(c.count) }
 
-// exactBits is enough to hold any sum of float64s and large integers without rounding.
-const exactBits = 2400
-
 // scales counts numbers by their sql.ScaleOf, so that the greatest is still known once some have left a frame.
 type scales map[int]int64
 
@@ -124,7 +122,9 @@ type summer struct {
 	count    int64
 	scales   scales
 	decimals numeric.Decimal // the sum of the integers and numerics
-	doubles  *big.Float
+	doubles  exact.ProductSum
+	// partials is the sum of the partial results that have doubles in them.
+	partials big.Rat
 }
 
 func (s *summer) add(count int64) {
@@ -138,7 +138,7 @@ func (s *summer) add(count int64) {
 	s.count = plus(s.count, count)
 	s.scales.add(sql.ScaleOf(v), count, s.memory)
 	if sql.ScaleOf(v) == sql.DoubleScale {
-		s.addDouble(new(big.Float).SetPrec(exactBits).SetFloat64(v.Float()), count)
+		s.memory.grow(s.doubles.AddTimes(exact.FloatFactor(v.Float()), exact.IntFactor(1), count))
 	} else {
 		addTimes(&s.decimals, sql.AsExact(v), count, s.memory)
 	}
@@ -150,28 +150,22 @@ func (s *summer) addPartial(packed value.Value, count int64) {
 	s.count = plus(s.count, times(numbers, count))
 	s.scales.add(scale, count, s.memory)
 	if scale == sql.DoubleScale {
-		s.addDouble(new(big.Float).SetPrec(exactBits).SetRat(sum), count)
+		s.x.work(8 * rowWork)
+		before := bytesOf(&s.partials)
+		s.partials.Add(&s.partials, sum.Mul(sum, big.NewRat(count, 1)))
+		s.memory.grow(bytesOf(&s.partials) - before)
 	} else {
 		addTimes(&s.decimals, numeric.FromRat(sum, scale), count, s.memory)
 	}
 }
 
-func (s *summer) addDouble(term *big.Float, count int64) {
-	s.x.work(8 * rowWork)
-	if s.doubles == nil {
-		s.memory.grow(exactBits / 4)
-		s.doubles = new(big.Float).SetPrec(exactBits)
-	}
-	if count != 1 {
-		term.Mul(term, new(big.Float).SetInt64(count))
-	}
-	s.doubles.Add(s.doubles, term)
-}
+func bytesOf(r *big.Rat) int { return (r.Num().BitLen() + r.Denom().BitLen()) / 8 }
 
 func (s *summer) result() value.Value {
 	total := sql.Total{Count: s.count, Decimal: s.decimals}
 	if scale := s.scales.greatest(); scale == sql.DoubleScale {
-		total.Doubles, _ = s.doubles.Rat(nil)
+		total.Doubles = s.doubles.Rat()
+		total.Doubles.Add(total.Doubles, &s.partials)
 	} else {
 		total.Decimal = s.decimals.Round(scale, numeric.Nearest) // It drops only zeros.
 	}

@@ -4,13 +4,10 @@ import (
 	"math/big"
 
 	"github.com/lanternwatch/shardlog/internal/base/numeric"
-
 	"github.com/lanternwatch/shardlog/internal/base/value"
+	"github.com/lanternwatch/shardlog/internal/exact"
 	"github.com/lanternwatch/shardlog/internal/sql"
 )
-
-// productBits is enough to hold any sum of products of two numbers without rounding.
-const productBits = 2 * exactBits
 
 // moments holds the exact sums from which stddev, corr and their like are worked out.
 type moments struct {
@@ -19,27 +16,16 @@ type moments struct {
 	scales scales
 	// decimals has the sums of x and x² for the numerics. Pairs are double precision, and have none.
 	decimals [2]numeric.Decimal
-	sums     []big.Float // in the order of sql.PackMoments
+	sums     []exact.ProductSum // in the order of sql.PackMoments
 }
 
 func newMoments(in argument) *moments {
-	m := &moments{argument: in, sums: make([]big.Float, 2)}
+	m := &moments{argument: in, sums: make([]exact.ProductSum, 2)}
 	if in.agg.Func == sql.AggPairMoments {
-		m.sums = make([]big.Float, 5)
+		m.sums = make([]exact.ProductSum, 5)
 	}
-	for i := range m.sums {
-		m.sums[i].SetPrec(productBits)
-	}
-	m.memory.grow(len(m.sums) * productBits / 8)
+	m.memory.grow(len(m.sums) * exact.ProductSumSize)
 	return m
-}
-
-func exactFloat(v value.Value) *big.Float {
-	f := new(big.Float).SetPrec(productBits)
-	if v.Kind() != value.KindInt {
-		return f.SetFloat64(v.Float())
-	}
-	return f.SetInt(v.Big())
 }
 
 func (m *moments) add(count int64) {
@@ -61,22 +47,19 @@ func (m *moments) add(count int64) {
 		addTimes(&m.decimals[1], x.Mul(x), count, m.memory)
 		return
 	}
-	x, one, times := exactFloat(first), big.NewFloat(1), exactFloat(value.Int(count))
-	factors := [][2]*big.Float{{x, one}, {x, x}}
+	x, one := exact.NumberFactor(first), exact.IntFactor(1)
+	grown := m.sums[0].AddTimes(x, one, count) + m.sums[1].AddTimes(x, x, count)
 	if second.IsNumber() {
-		y := exactFloat(second)
-		factors = append(factors, [][2]*big.Float{{y, one}, {y, y}, {x, y}}...)
+		y := exact.NumberFactor(second)
+		grown += m.sums[2].AddTimes(y, one, count) + m.sums[3].AddTimes(y, y, count) + m.sums[4].AddTimes(x, y, count)
 	}
-	term := new(big.Float).SetPrec(productBits)
-	for i, pair := range factors {
-		m.sums[i].Add(&m.sums[i], term.Mul(term.Mul(pair[0], pair[1]), times))
-	}
+	m.memory.grow(grown)
 }
 
 func (m *moments) result() value.Value {
 	sums := make([]*big.Rat, len(m.sums))
 	for i := range sums {
-		sums[i], _ = m.sums[i].Rat(nil)
+		sums[i] = m.sums[i].Rat()
 	}
 	for i, d := range m.decimals {
 		if d.Sign() != 0 {

@@ -55,13 +55,6 @@ func (m *moments) Size() int {
 
 var one = exact.IntFactor(1)
 
-func factorOf(v value.Value) exact.Factor {
-	if v.Kind() == value.KindInt {
-		return exact.IntFactor(v.Int())
-	}
-	return exact.FloatFactor(v.Float())
-}
-
 func (m *moments) addNumber(g uint32, x exact.Factor) {
 	sums := m.of(g)
 	m.Counts[g]++
@@ -75,13 +68,13 @@ func (m *moments) addValue(g uint32, v value.Value) bool {
 			m.decimals[0].add(g, x, 1)
 			m.decimals[1].add(g, x.Mul(x), 1)
 		} else if v.IsNumber() {
-			m.addNumber(g, factorOf(v))
+			m.addNumber(g, exact.NumberFactor(v))
 			m.doubles.Counts[g] += uint64(vector.OneIf(sql.ScaleOf(v) == sql.DoubleScale))
 		}
 		return v.IsNumber()
 	}
 	first, second := sql.UnpackPair(v)
-	x, y, sums := factorOf(first), factorOf(second), m.of(g)
+	x, y, sums := exact.NumberFactor(first), exact.NumberFactor(second), m.of(g)
 	m.addNumber(g, x)
 	m.heapBytes += sums[2].Add(y, one) + sums[3].Add(y, y) + sums[4].Add(x, y)
 	return true
