@@ -57,7 +57,8 @@ type Definition struct {
 	Paused bool `json:"paused,omitempty"`
 	// FormerlyRead has the datasets that only the rule's earlier definitions read. In a request it is ignored.
 	FormerlyRead []string `json:"formerly_read,omitempty"`
-	// FormerLabels has hashes of the Labels, the selected literals and the untraced labels that earlier definitions had, for erasure to spare. It is only stored.
+	// FormerLabels has hashes of the Labels, the selected literals and the untraced labels that earlier definitions had,
+	// for erasure to spare. It is only stored.
 	FormerLabels []uint64 `json:"former_labels,omitempty"`
 	// FormerSources is like that for the expressions that their queries selected, in which erasure looks for labels.
 	FormerSources []string `json:"former_sources,omitempty"`
@@ -135,7 +136,8 @@ func (d Definition) normalized(name string) (Definition, error) {
 		case target.Type != notify.PagerDuty && target.RoutingKey != "":
 			return refuse(`only a target of type %q has a "routing_key"`, notify.PagerDuty)
 		case VariablePattern.MatchString(target.URL + " " + target.RoutingKey):
-			return refuse("a target has a variable such as ${NAME}, which the cluster does not expand: give its value, or use 'shardlog alert apply'")
+			return refuse("a target has a variable such as ${NAME}, which the cluster does not expand: " +
+				"give its value, or use 'shardlog alert apply'")
 		case len(target.URL) > maxURLBytes:
 			return refuse(`a target's "url" may be %d bytes at most`, maxURLBytes)
 		case !slices.Contains(out.Notify, target):

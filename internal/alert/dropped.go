@@ -77,7 +77,8 @@ func (d *directory) giveUpBacklogs(rule *rules.Rule) error {
 			after = q.Changes[len(q.Changes)-1].Last()
 			var unresolved []rules.DedupKey
 			if target.Type == notify.PagerDuty {
-				unresolved = notify.ResolveKeys(slices.DeleteFunc(notify.Messages(q.Rule, q.Changes), func(m notify.Message) bool { return !m.IsFor(target) }))
+				isOthers := func(m notify.Message) bool { return !m.IsFor(target) }
+				unresolved = notify.ResolveKeys(slices.DeleteFunc(notify.Messages(q.Rule, q.Changes), isOthers))
 			}
 			if _, err := e.append(d.ctx, d.shard, e.delivered(rule.ID, target.Address, after, unresolved)); err != nil {
 				return err

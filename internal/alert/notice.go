@@ -48,7 +48,8 @@ type notice struct {
 func (r *runner) giveNotice(rule *rules.Rule, record *rules.Evaluation, reason error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.notice != nil || !r.unrecorded || r.directory.evaluator.isWatchdog() || r.silencesInForce().Until(r.id.Name, record.Labels) > record.Now {
+	isSilenced := r.silencesInForce().Until(r.id.Name, record.Labels) > record.Now
+	if r.notice != nil || !r.unrecorded || isSilenced || r.directory.evaluator.isWatchdog() {
 		return
 	}
 	ctx, stop := context.WithCancel(r.ctx)

@@ -63,7 +63,8 @@ func (d *Definition) untracedLabels(next Definition, alerts []rules.Alert) []str
 			return !template.HasActions(d.Labels[name])
 		}
 		sources, traced := labelSources(d.SQL, name)
-		return traced && !template.HasActions(d.Labels[name]) && !slices.ContainsFunc(sources, func(e inspect.EventExpression) bool { return len(e.Text) > maxSourceBytes })
+		isTooLong := func(e inspect.EventExpression) bool { return len(e.Text) > maxSourceBytes }
+		return traced && !template.HasActions(d.Labels[name]) && !slices.ContainsFunc(sources, isTooLong)
 	})
 }
 

@@ -250,7 +250,8 @@ func newReport(rule *rules.Rule, latest *wholeAnswer, unknown string) Report {
 		if report.State != stateFiring {
 			report.State = state
 		}
-		report.Alerts = append(report.Alerts, AlertReport{json.RawMessage(notify.PlainLabels(a.Labels)), json.RawMessage(notify.PlainValues(a.Values)), state, a.Since.Std(), a.Silenced})
+		labels, values := json.RawMessage(notify.PlainLabels(a.Labels)), json.RawMessage(notify.PlainValues(a.Values))
+		report.Alerts = append(report.Alerts, AlertReport{labels, values, state, a.Since.Std(), a.Silenced})
 	}
 	if unknown != "" {
 		report.State, report.Error = stateUnknown, unknown

@@ -36,11 +36,13 @@ func (r *runner) noteUntold() {
 	isDue := r.restored != nil && !r.rule.Untold
 	r.mu.Unlock()
 	if e := r.directory.evaluator; isDue {
-		_, _ = e.append(r.ctx, r.directory.shard, &rules.ForgetEnds{Rule: r.id, Now: e.clock.now(), Untold: true}) // the rule must be evaluated anyway
+		// The rule must be evaluated even if this fails.
+		_, _ = e.append(r.ctx, r.directory.shard, &rules.ForgetEnds{Rule: r.id, Now: e.clock.now(), Untold: true})
 	}
 }
 
 // needsRetelling reports whether a rule has alerts and people to tell, and no record in a history of its log but after noteUntold.
 func needsRetelling(rule *rules.Rule, history uint64) bool {
-	return rule.Untold || rule.Touched.History() < history && len(rule.Alerts) > 0 && slices.ContainsFunc(rule.Targets, func(t rules.Target) bool { return isPeople(t.Address) })
+	tellsPeople := slices.ContainsFunc(rule.Targets, func(t rules.Target) bool { return isPeople(t.Address) })
+	return rule.Untold || rule.Touched.History() < history && len(rule.Alerts) > 0 && tellsPeople
 }

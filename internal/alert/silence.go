@@ -130,7 +130,8 @@ func (s *Store) silenceWarnings(ctx context.Context, by control.Grant, rule stri
 		if by.Datasets != nil {
 			subject = "a silence"
 		}
-		warnings = append(warnings, fmt.Sprintf("%s keeps %s from being sent until %s", subject, extent, silence.Until.Std().Format(time.RFC3339)))
+		until := silence.Until.Std().Format(time.RFC3339)
+		warnings = append(warnings, fmt.Sprintf("%s keeps %s from being sent until %s", subject, extent, until))
 	}
 	return warnings, err
 }

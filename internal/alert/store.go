@@ -226,7 +226,8 @@ func (s *Store) checked(ctx context.Context, id rules.ID, d Definition) (Definit
 		d, err = d.normalized(id.Name)
 	}
 	if err == nil && d.hasTemplates() && s.ClusterVersion() < version.V4 {
-		err = apierr.New(apierr.Conflict, "until 'shardlog upgrade finalize', labels take no templates, and annotations only $labels.NAME, $values.NAME and $value")
+		err = apierr.New(apierr.Conflict,
+			"until 'shardlog upgrade finalize', labels take no templates, and annotations only $labels.NAME, $values.NAME and $value")
 	}
 	for _, address := range d.addresses() {
 		if err == nil {
@@ -281,8 +282,8 @@ func (s *Store) replacement(ctx context.Context, by control.Grant, id rules.ID, 
 	if err := checkRevision(ctx, "rule", ruleRevision(q.Rule)); err != nil {
 		return nil, err
 	}
-	record := &rules.PutRule{Rule: id, TenantName: by.Tenant.Name, Seen: seen, Definition: stored, Addresses: d.addresses(), Load: d.load(), KeepsEnds: true}
-	record.TellsTargets = s.ClusterVersion() >= version.V4
+	record := &rules.PutRule{Rule: id, TenantName: by.Tenant.Name, Seen: seen, Definition: stored, Addresses: d.addresses(), Load: d.load()}
+	record.KeepsEnds, record.TellsTargets = true, s.ClusterVersion() >= version.V4
 	err = checkUsage(by.Tenant.Limits, &q, record)
 	if err == nil && old.Paused && !d.Paused {
 		record.Resumed, err = s.now(ctx)

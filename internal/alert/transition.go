@@ -69,7 +69,8 @@ func (s *schedule) columnsOf(answer *query.Answer) []Column {
 	columns := make([]Column, len(answer.Columns))
 	for i, c := range answer.Columns {
 		isLabel := func(row []value.Value) bool { return !row[i].IsNull() && !row[i].IsNumber() }
-		mayBeNumber := c.Type == value.TypeNumber.ColumnName() || c.Type == value.TypeAny.ColumnName() && !slices.ContainsFunc(answer.Rows, isLabel)
+		mayBeNumber := c.Type == value.TypeNumber.ColumnName() ||
+			c.Type == value.TypeAny.ColumnName() && !slices.ContainsFunc(answer.Rows, isLabel)
 		columns[i] = Column{c.Name, s.keys.Has(i, len(columns), c.Name), c.Interval, s.keys.IsPercentile(c.Name), mayBeNumber}
 	}
 	return columns
@@ -98,7 +99,8 @@ func (s *schedule) alertsOf(columns []Column, rows [][]value.Value, now logtypes
 		}
 		if other, isRepeat := rowWith[a.Labels]; isRepeat {
 			// The reason is recorded, and erasure does not reach it, so it names no value.
-			return nil, fmt.Errorf("two rows of the answer have the same labels, %.200q: %s", slices.Sorted(maps.Keys(labels)), whyEqual(columns, names, rows[other], row))
+			return nil, fmt.Errorf("two rows of the answer have the same labels, %.200q: %s",
+				slices.Sorted(maps.Keys(labels)), whyEqual(columns, names, rows[other], row))
 		}
 		alerts, rowWith[a.Labels] = append(alerts, a), i
 	}
@@ -118,7 +120,8 @@ func splitRow(columns []Column, names []string, row []value.Value) (labels map[s
 		case v.IsNull():
 			firstIsNull = firstIsNull || len(values) == 0 && !c.Key && (c.MayBeNumber || c.Percentile)
 		case c.Interval && !c.Key:
-		case c.Percentile && !c.Key && json.Unmarshal([]byte(v.String()), &elements) == nil && elements != nil && !slices.ContainsFunc(elements, isLabel):
+		case c.Percentile && !c.Key && json.Unmarshal([]byte(v.String()), &elements) == nil &&
+			elements != nil && !slices.ContainsFunc(elements, isLabel):
 			firstIsNull = firstIsNull || len(values) == 0 && len(elements) > 0 && string(elements[0]) == "null"
 			values = appendElements(values, names[i], elements, names)
 		case c.Key || v.Type() == value.TypeString || v.Type() == value.TypeBool:
@@ -147,7 +150,8 @@ func whyEqual(columns []Column, names []string, a, b []value.Value) string {
 		case hasA && a[i].Type() != b[i].Type():
 			types := []string{a[i].Type().String(), b[i].Type().String()}
 			slices.Sort(types)
-			return fmt.Sprintf("the column %.100q is a %s in one and a %s in the other, and a label is text: cast it to text where it is selected and grouped",
+			return fmt.Sprintf("the column %.100q is a %s in one and a %s in the other, and a label is text: "+
+				"cast it to text where it is selected and grouped",
 				name, types[0], types[1])
 		}
 	}

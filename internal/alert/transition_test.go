@@ -73,7 +73,7 @@ func TestEqualLabelsAreExplained(t *testing.T) {
 	}
 }
 
-// B4.
+// RUL2.
 func TestLabelsAreTemplatesFromVersion4(t *testing.T) {
 	d := Definition{SQL: "SELECT host, count(*) AS n FROM d GROUP BY 1", Labels: map[string]string{
 		"host": "{{ $labels.host | stripPort }}", "level": "{{ if gt $value 5.0 }}page{{ end }}", "team": "db",
@@ -95,7 +95,7 @@ func TestLabelsAreTemplatesFromVersion4(t *testing.T) {
 	}
 }
 
-// B2.
+// RUL1.
 func TestAWindowAsLongAsTheRetentionIsAskedAgainIfItsStartJustExpired(t *testing.T) {
 	now, day := time.Now(), 24*time.Hour
 	answer := &query.Answer{Now: now, Windows: map[string]query.Window{"d": {Start: now.Add(1 - day), Retention: day, ExpiredBefore: now.Add(time.Second - day)}}}

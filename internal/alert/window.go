@@ -23,7 +23,8 @@ func checkWindows(answer *query.Answer) error {
 	for _, dataset := range slices.Sorted(maps.Keys(answer.Windows)) {
 		w := answer.Windows[dataset]
 		if length := windowLength(w, answer); w.Retention > 0 && length > w.Retention {
-			return fmt.Errorf("the rule's window of %s is longer than the retention of %q, which is %s: shorten the window, or keep events for longer",
+			return fmt.Errorf("the rule's window of %s is longer than the retention of %q, which is %s: "+
+				"shorten the window, or keep events for longer",
 				duration.Format(length), dataset, duration.Format(w.Retention))
 		}
 	}

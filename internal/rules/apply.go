@@ -283,7 +283,9 @@ func (r *Evaluation) judgeUnknown(rule *ruleState, next *Rule, set *ChangeSet, s
 }
 
 // judgeAnswer fills in next and set.
-func (r *Evaluation) judgeAnswer(t *tenantState, rule *ruleState, next *Rule, set *ChangeSet, silences Silences, now logtypes.Time) Outcome {
+func (r *Evaluation) judgeAnswer(
+	t *tenantState, rule *ruleState, next *Rule, set *ChangeSet, silences Silences, now logtypes.Time,
+) Outcome {
 	if goesBack(rule.Positions, r.Positions) {
 		return Stale
 	}

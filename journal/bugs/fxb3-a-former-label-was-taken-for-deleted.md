@@ -1,9 +1,9 @@
 # FXB3: A rule's former label was taken for deleted
 
-- Status: partly fixed: an edit from before `finalize` is not remembered. For one that d33a325 took, no fix is possible
+- Status: fixed for every edit that this build takes. An edit that was taken at cluster version 2 is a limit
 - Kind: wrong answer
 - Found by: a model's outside test
-- Test: `TestErasureTakesJustWhatADeleteCovered` (`relabelled` and `rewritten`) in test/alerts. `TestALabelThatAnEarlierReleaseChangedIsSpared` in internal/alert is expected to fail
+- Test: `TestErasureTakesJustWhatADeleteCovered` (`relabelled` and `rewritten`) in test/alerts
 - Cost: up to 256 hashes, and 32 expressions of 512 bytes, in a stored definition
 - Format: `former_labels` and `former_sources` in a stored rule. Replies leave them out.
 
@@ -21,8 +21,8 @@ A definition keeps hashes of the labels that earlier ones had, and erasure spare
 
 So it is for the literals that earlier queries selected, and their selected expressions are kept as text, for [the search](alr9-one-users-delete-ended-anothers-alert.md). The whole earlier query is not kept: taking a person's name out of its `WHERE` is part of deleting them.
 
-## What is left, and why
+## The limit
 
 Under d33a325, one rule had its own label `team=ada`, and another selected `who AS team`. Each fired, and was then paused and given the same new definition. Then the events with `id = 7` were deleted, which in the second history were ada's.
 The logs keep no earlier definition, so the two states are the same. The first label should stay, and the second must go. Erasure wins.
-Until `finalize` the same holds, since a stored rule must be one that d33a325 could have written.
+c1638c7 did the same until its `finalize`. No build runs below version 3 any more, so every new edit is remembered.

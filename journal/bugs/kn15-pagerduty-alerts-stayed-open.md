@@ -1,11 +1,11 @@
 # KN15: PagerDuty alerts stayed open for good
 
-- Status: partly fixed. No fix is possible for a trigger that is held past all repeats, or a false notice whose sender is lost for good. One whose sender dies while its disk is stuck or full is open
+- Status: fixed, from cluster version 4. A trigger that is held past all repeats is a limit
 - Kind: wrong answer
 - Found by: the project's manual, and a model's outside test
-- Test: `TestATriggerThatWasHeldUpIsResolved`, `TestASenderThatStopsHalfwayCorrectsItsLastWord` and `TestAFalseAlarmIsEndedAndNotRecorded` in internal/alert, with `TestAFalseAlarmIsEndedAfterItsNodeRestarts` and `TestANoticeIsNotedBeforeItIsSent`. `TestATriggerThatOutlastsAllRepeatsIsResolved` and `TestANoticeIsNotedBeforeItIsSentThoughTheDiskIsStuck` are expected to fail
+- Test: `TestATriggerThatWasHeldUpIsResolved`, `TestASenderThatStopsHalfwayCorrectsItsLastWord` and `TestAFalseAlarmIsEndedAndNotRecorded` in internal/alert, with `TestAFalseAlarmIsEndedAfterItsNodeRestarts` and `TestANoticeIsNotedBeforeItIsSent`. Those in internal/alert/lostnotices_test.go cover a lost node, and so one that has lost its file
 - Cost: three more calls for each `resolve`, at most one in 2 s for each key. A notice waits up to 0.5 s for the disk
-- Format: A query node's `alert-notices.json`, at any cluster version. Earlier releases ignore it. It has targets' secrets.
+- Format: A query node's `alert-notices.json`, at any cluster version. Earlier releases ignore it. It has targets' secrets. From version 4, tag 207 and record kind 72.
 
 ## How it showed
 
@@ -21,10 +21,12 @@ A node answers for its last word to Slack or PagerDuty on each subject until a l
 
 A node also keeps the notices that it has yet to end in a file, and takes them up after a restart.
 
-## What is left, and why
+It writes that file before the call, and waits half a second for the disk at most.
+
+The file does not help if its node is lost, or its disk is stuck. That had been called impossible, since the others see the same silence whether or not it gave a notice. But one resolve is right in both histories. So when a node that reads a rule falls silent, the evaluator has the log skip the name of the rule's next outage, and resolves that name and the one before. It repeats that hourly, and once more when the node returns or is removed. [The design](../targets-that-may-not-know.md#notices-of-a-lost-node) has the options.
+
+## The limits
 
 Take a run in which every call was answered and the last repeat has gone. In a second, a proxy then delivers the trigger once more. No node sees a difference, so only repeats without end would do.
 
-Likewise, a query node is lost for good in one run, and in another it is first cut off and gives a notice. The others see the same silence.
-
-A node writes its file before the call, so after a crash between the two a target gets an end that had no beginning. It waits only half a second for that, since a stuck disk must not keep a true notice back.
+A webhook and Slack get no end for a lost node's false notice. In one run a node is lost, and in another it is first cut off and gives a notice. An end would be news in the second, and in the first it would announce a recovery from nothing, after every loss of a node.

@@ -1,10 +1,11 @@
 # PRB5: An unknown rule's alerts were resolved though their events remained
 
-- Status: partly fixed: some deleted labels still wait for an answer
+- Status: fixed, from cluster version 4
 - Kind: wrong answer
 - Found by: a model's outside test
-- Test: `TestErasureTakesJustWhatADeleteCovered/untraced` in test/alerts, `TestColumnSources` in internal/sql/inspect, and `TestALabelThatWasNotSoughtEndsNoAlertUntilItsDatasetIsDropped` in internal/alert. Also `TestErasureTakesJustWhatADeleteCovered/unnested` and `TestAnUntracedLabelOfAnEarlierQueryIsSpared`. `TestAnAggregatedLabelIsErasedWithoutAnAnswer` is expected to fail
-- Cost: a rule whose query fails keeps some deleted labels past `erase_within`. d33a325 kept all of them
+- Test: `TestErasureTakesJustWhatADeleteCovered` (`untraced` and `unnested`) in test/alerts, `TestColumnSources` in internal/sql/inspect, and those marked PRB5 in internal/alert/erasure_test.go
+- Cost: an alert whose events remain may end as `unverified`, and fire again
+- Format: tag 208, and a set of changes' flag 4
 
 ## How it showed
 
@@ -21,7 +22,6 @@ The other alerts and their changes wait, and are examined again after the rule's
 
 An edit of the query notes, among `former_labels`, which of the alerts' labels the old one did not trace. Those end no earlier alert without an answer. A label from a plain `unnest` in `FROM` is sought among the arrays' elements.
 
-## What remains
+From cluster version 4 that wait has a deadline, at seven tenths of `erase_within`. If the rule has no answer by then, it is recorded as unknown, and the alerts that could not be confirmed end with the reason `unverified`. That holds for an outage too. They fire again at the next answer.
 
-- While the query fails, the deleted user's alert stays too, unless it also has a label that can be sought. None can in a query with a set operation, `VALUES`, another function in `FROM` or a list of column names. Nor can an aggregate, an expression over an alias or `time`, or one over several fields in a query with a join. Nor can an array's element, in a dataset that has too many for one query's memory. A paused rule keeps the alert until it is resumed, or a later delete finds its query working. A search that follows a label through the query's `FROM` would close most of this.
-- An edit from before `finalize` notes nothing: see [FXB3](fxb3-a-former-label-was-taken-for-deleted.md). `TestAnUnnestedLabelOfAnEarlierQueryIsSpared` is expected to fail.
+This is a choice. Targets match an end by its labels, so without an answer either the labels or the alert must go. `unknown` stays open meanwhile, so nobody sees an all-clear.

@@ -1,8 +1,8 @@
 # RP1: A `firing` that reached an Alertmanager after its `resolved` stayed for two hours
 
-- Status: partly fixed. No fix is possible for the time until the next repeat. After a tenant's drop, which leaves nothing to repeat, a late `firing` lasts until its lease ends
+- Status: fixed, after a tenant's drop from cluster version 4. The time until the next repeat is a limit
 - Kind: wrong answer
-- Test: those in internal/alert/repeat_test.go, test/alerts/late_test.go and test/alerts/strays_test.go; `TestADroppedTenantsTargetsGetTheirEnds` and `TestNoPutPushesOutATargetThatAwaitsAnEnd` in internal/alert. `TestALateFiringIsEndedAfterItsTenantsDrop` is expected to fail
+- Test: those in internal/alert/repeat_test.go, test/alerts/late_test.go and test/alerts/strays_test.go; `TestADroppedTenantsTargetsGetTheirEnds` and `TestNoPutPushesOutATargetThatAwaitsAnEnd` in internal/alert. After a drop, `TestALateFiringIsEndedAfterItsTenantsDrop` and `TestADroppedTenantsEndsSpareItsNamesakesAlerts`
 - Cost: Each alert's latest end stays in the log, and is sent every 15 s, for 2 h 10 min. A dropped tenant's rules and dashboards are purged up to 2 minutes later.
 - Upgrade: A `PUT` that would take a rule past 64 targets, with the removed ones that are still owed something, is 422. It used to give up the oldest. Dropping a tenant now resolves its alerts.
 
@@ -22,7 +22,7 @@ after a restart that followed a deletion, once labels were erased, or when later
 
 [An end stays owed in the log](../owed-ends.md).
 
-Two cases sent no end at all, to any kind of target. A dropped tenant's rules were purged unannounced, and are now deleted first. Their ends are not repeated: the labels would outlast the drop by hours, and would end a namesake's alerts.
+Two cases sent no end at all, to any kind of target. A dropped tenant's rules were purged unannounced, and are now deleted first. Their ends were at first not repeated, since the labels would outlast the drop by hours, and would end a namesake's alerts. That was a choice, and tag 210 has reversed it: the purge keeps only the ends, for as long as any deleted rule's. Before each repeat the sender reads the namesake's rule, and leaves out what fires there.
 And a 65th target pushed out a removed one. Such a `PUT` is now refused.
 
 The rest of this page describes ab18a17, whose fix that has replaced.

@@ -1,10 +1,11 @@
 # RUN2: After a rewind, deletes missed the labels that wrong clocks had dated
 
-- Status: partly fixed
+- Status: fixed. PagerDuty's key is kept from cluster version 4
 - Kind: broken promise
 - Found by: a model's outside test
-- Test: `TestADeleteReachesLabelsFromBeforeARewind` in test/backup, and `TestARequestAfterARewindFollowsTheDropsBeforeIt` in internal/writer. Expected to fail: `TestAnEndAfterARewindResolvesItsIncident` in test/backup, and `TestWhatADeadTargetIsOwedIsErasedADayAfterARewind` in internal/alert
-- Cost: none
+- Test: `TestADeleteReachesLabelsFromBeforeARewind` and `TestAnEndAfterARewindResolvesItsIncident` in test/backup, `TestARequestAfterARewindFollowsTheDropsBeforeIt` in internal/writer, and `TestWhatADeadTargetIsOwedIsErasedADayAfterARewind` and `TestTimeInWhichNothingRanGivesNoChangeUp` in internal/alert
+- Cost: a second time in each alert that fires
+- Format: an alert's flag 16
 
 ## How it showed
 
@@ -20,10 +21,6 @@ Both go back. So do the times of dashboards, of the rules' audit trail, of vinta
 
 Some times stay on purpose. A change's id is made of its `Recorded`, and PagerDuty's key of its `Start`, so a rewound firing keeps its old time as `Start`. A silence's end may be one that a person chose. Receipts are only remembered for longer. That was thought of claims too, [wrongly](opr1-an-expired-receipt-passed-for-a-loss.md).
 
-## What is left
+An open alert's `Since` goes back, since erasure needs that, and its end took its `Start` from it. So the end had another key than the trigger. An alert now stores its `Start` when it fires, and no rewind moves that. One that fired at version 3 gets it at its rule's next answer. An earlier attempt took the start from the history, which holds only 100 changes.
 
-An open alert's `Since` goes back, and its end takes its `Start` from that. So the end has another key than the trigger, and the PagerDuty alert stays open. `TestAnEndAfterARewindResolvesItsIncident` in test/backup shows that, and is expected to fail.
-
-An attempt had `addStarts` take the start from the firing in the history. It was not kept: the history holds only 100 changes, and an end whose start is ahead goes to an Alertmanager without `startsAt`. Erasure needs `Since` to go back, so an alert needs a second stored time.
-
-A change is given up 24 hours after its `Recorded`, which stays ahead. So what a dead target is owed is erased late, by as much as the clocks were ahead. `TestWhatADeadTargetIsOwedIsErasedADayAfterARewind` shows that. It passes if `Recorded` goes back too, but that would change the ids.
+A change was given up 24 hours after its `Recorded`, which stays ahead. Its age now counts from its answer's `now()`, which does go back, plus five minutes at most. And its target must have been failing for an hour by the sender's steady clock, so a leap or a day's shutdown gives nothing up at the first failed call. A stored running time would be more exact. It was not needed for either fault.

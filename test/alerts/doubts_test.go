@@ -52,7 +52,7 @@ func testValuesOfAnotherType(t *testing.T, me tenant, hook *receiver) {
 	hook.await("firing service=pay")
 }
 
-// B2.
+// RUL1.
 func testWindowsPastRetention(t *testing.T, me tenant, hook *receiver) {
 	over := func(name, days string) client.Rule {
 		return client.Rule{Name: name, Every: "1s", SQL: "SELECT count(*) AS n FROM d WHERE time > now() - interval '" + days + " days' HAVING count(*) > 500"}
@@ -74,7 +74,7 @@ func testWindowsPastRetention(t *testing.T, me tenant, hook *receiver) {
 	me.awaitState("ever", "ok")
 }
 
-// B4.
+// RUL2.
 func testTemplates(t *testing.T, me tenant, hook *receiver) {
 	me.send(`{"service": "pay", "n": 1234567, "http": {"route": "/cart"}}`, `{"service": "idle", "ms": 1}`)
 	rule := client.Rule{

@@ -31,7 +31,8 @@ func (t *Template) Expand(data Data, room *int) (string, error) {
 		return Fill(t.text, data, room), nil
 	}
 	x := &expansion{Data: data}
-	expander := prometheus.NewTemplateExpander(context.Background(), t.rewritten, "text", x.dot(), model.Time(data.Now.UnixMilli()), nil, nil, nil)
+	now := model.Time(data.Now.UnixMilli())
+	expander := prometheus.NewTemplateExpander(context.Background(), t.rewritten, "text", x.dot(), now, nil, nil, nil)
 	expander.Funcs(map[string]any{
 		"_charge": x.charge, "_repeat": x.repeat, "_show": x.show, "_number": x.number, "_present": present,
 		"_digits": func(name string) string { return TextOf(x.Values, name) },
@@ -48,7 +49,8 @@ func (t *Template) Expand(data Data, room *int) (string, error) {
 }
 
 // whereabouts matches what Go's and Prometheus's errors say before the cause. It is about the rewritten text.
-var whereabouts = regexp.MustCompile(`^(error \w+ template text: )?template: text:[\d:]+ (executing "text" at <.*?>: )?(error calling _\w+: )?`)
+var whereabouts = regexp.MustCompile(
+	`^(error \w+ template text: )?template: text:[\d:]+ (executing "text" at <.*?>: )?(error calling _\w+: )?`)
 
 func plain(err error) error { return errors.New(whereabouts.ReplaceAllString(err.Error(), "")) }
 

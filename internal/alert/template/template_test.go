@@ -28,7 +28,7 @@ func expand(t *testing.T, text string, data Data) string {
 	return expanded
 }
 
-// B4.
+// RUL2.
 func TestPrometheusTemplatesWork(t *testing.T) {
 	for text, want := range map[string]string{
 		"{{ $values.ratio | humanizePercentage }}":                                      "12.35%",

@@ -261,6 +261,9 @@ func writeChanges(changes []client.Change) {
 		if len(c.Values) > 0 {
 			detail = pairs(c.Values)
 		}
+		if c.Reason != "" {
+			detail = strings.TrimSpace(detail + " (" + c.Reason + ")")
+		}
 		table = append(table, []string{formatSecond(c.Now), c.State + silencedMark[c.Silenced], pairs(c.Labels), detail})
 	}
 	writeTable(os.Stdout, table, nil)
