@@ -53,8 +53,14 @@ func Start(t testing.TB, flags ...string) *Cluster {
 // StartIn runs `shardlog up` in a given folder, which may hold a stopped cluster, and returns once it serves.
 func StartIn(t testing.TB, dir string, flags ...string) *Cluster {
 	t.Helper()
+	return StartBuildIn(t, Binary(t), dir, flags...)
+}
+
+// StartBuildIn is StartIn with another program, such as a Release.
+func StartBuildIn(t testing.TB, binary, dir string, flags ...string) *Cluster {
+	t.Helper()
 	c := &Cluster{t: t, Dir: dir}
-	c.command = append([]string{Binary(t), "up", "--dir", c.Dir, "--listen", "127.0.0.1:0"}, flags...)
+	c.command = append([]string{binary, "up", "--dir", c.Dir, "--listen", "127.0.0.1:0"}, flags...)
 	t.Cleanup(func() {
 		c.Kill()
 		CheckLogs(t, filepath.Join(c.Dir, "logs"))
