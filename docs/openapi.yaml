@@ -338,7 +338,7 @@ paths:
       summary: Run a rule's query once, and create or replace the rule (edit)
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Rule"}}}}
       responses: *rule
-    delete: {operationId: deleteRule, parameters: [{$ref: "#/components/parameters/key"}], summary: Delete a rule and resolve its alerts (edit), responses: *done}
+    delete: {operationId: deleteRule, parameters: [{$ref: "#/components/parameters/key"}, {$ref: "#/components/parameters/ifRevision"}], summary: Delete a rule and resolve its alerts (edit), responses: *done}
   /v1/alerts/{rule}/history:
     parameters: [{$ref: "#/components/parameters/rule"}]
     get:
@@ -399,10 +399,10 @@ paths:
     put:
       operationId: putDashboard
       parameters: [{$ref: "#/components/parameters/key"}, {$ref: "#/components/parameters/ifRevision"}]
-      summary: Keep any JSON object as a dashboard (edit)
+      summary: Keep a JSON object as a dashboard, unless a panel or a variable has an unknown key (edit)
       requestBody: {required: true, content: {application/json: {schema: {type: object}}}}
       responses: *done
-    delete: {operationId: deleteDashboard, parameters: [{$ref: "#/components/parameters/key"}], summary: Delete a dashboard (edit), responses: *done}
+    delete: {operationId: deleteDashboard, parameters: [{$ref: "#/components/parameters/key"}, {$ref: "#/components/parameters/ifRevision"}], summary: Delete a dashboard (edit), responses: *done}
 
   /v1/audit:
     get:
@@ -693,7 +693,7 @@ components:
     ifRevision:
       name: Shardlog-If-Revision
       in: header
-      description: The header Shardlog-Revision of an earlier GET, or "none" to create. The call is 409 if it would replace any other.
+      description: The header Shardlog-Revision of an earlier GET, or "none" to create. The call is 409 if it would replace or delete any other.
       schema: {type: string}
     node: {name: node, in: path, required: true, schema: {type: string}}
     key: {name: Idempotency-Key, in: header, description: Makes a resend safe. An empty one is refused., schema: {type: string, minLength: 1, maxLength: 128}}
