@@ -87,7 +87,7 @@ func (n *Node) resolveClaims(ctx context.Context, b *batch) (Receipt, error) {
 		// Without a time or a mark, an event's window may end before that of this batch.
 		return n.answerAllRepeats(ctx, b, b.claims.HasTimeless() || !n.datasets.WritesMarks())
 	}
-	if len(b.claims.Saved) > 0 {
+	if len(b.claims.Saved) > 0 && !n.datasets.WritesMarks() {
 		err = n.datasets.NoteLeftOut(ctx, b.dataset, b.Key)
 	}
 	b.dropBlock()

@@ -77,6 +77,9 @@ func (m *Machine) addReceipts(record Record) {
 	if _, hasEvents := record.(*Data); hasEvents {
 		m.noteBatches(mem, r.Batches)
 	}
+	if r.Marks != nil && mem.forgotten.firstMarked == 0 {
+		mem.forgotten.firstMarked = c.Position
+	}
 	for _, b := range r.Batches {
 		if b.Keyed {
 			mem.batches.Add(Receipt{Key: b.Key, Content: b.Content, Tail: b.Tail, Shard: c.shard, Position: c.Position, Kept: b.windowStart(c.Time)})

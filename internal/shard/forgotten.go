@@ -43,7 +43,9 @@ type forgotten struct {
 	// lastClaim is the position of the latest forgotten claim.
 	lastClaim logtypes.Position
 
-	// fence is in every shard. No block is added whose events were claimed at or below that position of the home.
+	// These are in every shard. firstMarked is the position of the first block that came with marks.
+	firstMarked logtypes.Position
+	// No block is added whose events were claimed at or below the home's position fence.
 	fence logtypes.Position
 }
 
@@ -223,6 +225,8 @@ type AskForgotten struct {
 	NeedsSurvivors bool
 	// KeyTimes has the BatchMark.Time of each batch whose receipt may be gone.
 	KeyTimes TimeRanges
+	// FirstMarked is the position of the first block that came with marks, or zero.
+	FirstMarked logtypes.Position
 
 	// The rest means something only in the home. ClaimTimes has the own times of the events whose claims may be gone.
 	ClaimTimes TimeRanges
@@ -244,6 +248,7 @@ func (q *AskForgotten) answer(m *Machine) {
 	f := &mem.forgotten
 	q.Epoch, q.NeedsSurvivors, q.KeyTimes, q.ClaimTimes = m.guard.Epoch, f.epoch != m.guard.Epoch, f.times, f.claimTimes
 	q.Horizon, q.LastClaim, q.FenceAhead = m.horizon(mem, q.KeyWindow), f.lastClaim, f.lastClaim
+	q.FirstMarked = f.firstMarked
 	if f.lacksTimeless(q.Horizon) {
 		q.LastArrival = f.lastArrival
 	}
@@ -258,6 +263,7 @@ func (q *AskForgotten) reply(c *codec.Codec) {
 	codec.Number(c, &q.Epoch)
 	c.Flag(&q.NeedsSurvivors)
 	q.KeyTimes.code(c)
+	codec.Number(c, &q.FirstMarked)
 	q.ClaimTimes.code(c)
 	codec.Signed(c, &q.Horizon)
 	codec.Signed(c, &q.LastArrival)
@@ -281,13 +287,14 @@ func (k *ForgottenKeys) section() codec.Section {
 }
 
 func (f *forgotten) claimsSection() codec.Section {
-	return codec.Optional(tagForgottenClaims, f.epoch != 0 || f.lastClaim != 0 || f.fence != 0, func(c *codec.Codec) {
+	return codec.Optional(tagForgottenClaims, f.epoch != 0 || f.lastClaim != 0 || f.fence != 0 || f.firstMarked != 0, func(c *codec.Codec) {
 		codec.Number(c, &f.epoch)
 		f.claimTimes.code(c)
 		codec.Signed(c, &f.lastArrival)
 		codec.Signed(c, &f.timelessKept)
 		codec.Number(c, &f.lastClaim)
 		codec.Number(c, &f.fence)
+		codec.Number(c, &f.firstMarked)
 	})
 }
 

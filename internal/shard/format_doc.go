@@ -190,6 +190,12 @@ package shard
 //     16 bytes of a SHA-256 of its id, its time and a hash of its values: see `internal/ingest/identity.go`. A claim
 //     has its position, and the time that its events without one were given.
 //   - 238, in key table, from version 3: Its thinned claims, laid out likewise.
+//   - 240, in Data, from version 4: The block has marks. Its MarkCheck, and each batch's BatchMark: see `forgotten.go`.
+//     A claim on marked events has a flag, its stamp and its events' times, and its record ends with the epoch.
+//   - 241, in key table; AskHandover; Open, from version 4: The event times of the batches whose receipts may be gone, and of the others.
+//   - 242, in key table, from version 4: The epoch for which those are complete, what stands for the forgotten claims,
+//     the fence, and the position of the first block with marks.
+//   - 243, in key table, from version 4: The room that young claims have passed.
 //
 // # Deletion vectors
 //

@@ -254,18 +254,3 @@ func (c *Client) ResolveClaims(ctx context.Context, id shard.DatasetID, try idem
 	}
 	return nil
 }
-
-// NoteLeftOut must precede the receipt of a batch that leaves events to others. Only the nodes of the last release
-// read the note, so it is not written once they are gone for good.
-func (c *Client) NoteLeftOut(ctx context.Context, id shard.DatasetID, key shard.Key) error {
-	if c.WritesMarks() {
-		return nil
-	}
-	if _, known, err := c.Receipt(ctx, id, key); known || err != nil { // the other may be an earlier try, which has them all
-		return err
-	}
-	note := shard.KeyOf("\x00left out " + string(key[:])) // no header can hold that key
-	copy(note[:4], key[:])                                // so that it has the batch's shard
-	_, err := c.AbortKey(ctx, id, note, shard.NoteSelection)
-	return err
-}

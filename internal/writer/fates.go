@@ -234,6 +234,11 @@ func (f *fateFinder) settleByMarks(ctx context.Context, search *markSearch, rows
 	return nil
 }
 
+// restsOnOwn reports whether only its request's own receipt speaks for an event with an id. A claim under that key may be a later try's.
+func (f *fateFinder) restsOnOwn(r *repeatedRow) bool {
+	return r.hasID() && f.Own != nil && (r.holder == nil || r.holder.Key == f.Own.Key)
+}
+
 // trustReceipts settles the rows that need no further lookup. A receipt stands for those that have no mark of their own.
 func (f *fateFinder) trustReceipts(ctx context.Context) error {
 	var guard shard.ReplayGuard
@@ -244,9 +249,17 @@ func (f *fateFinder) trustReceipts(ctx context.Context) error {
 			return err
 		}
 	}
+	ownHasAll := false
+	if len(f.openRows(f.restsOnOwn)) > 0 {
+		var err error
+		ownHasAll, err = f.savedAllUnmarked(ctx, f.id, f.Own)
+		if err != nil {
+			return err
+		}
+	}
 	for _, row := range f.openRows(anyRow) {
 		// After a rollback, a claim may be that of a batch which had left the event to a block that is lost.
-		hasReceipt := !row.hasID() && f.Own != nil || row.isUnmarked() && !guard.Active
+		hasReceipt := !row.hasID() && f.Own != nil || f.restsOnOwn(row) && ownHasAll || row.isUnmarked() && !guard.Active
 		switch {
 		case hasReceipt && row.removal <= expired:
 			row.settle(Kept)
@@ -284,7 +297,7 @@ func (f *fateFinder) findTimeless(ctx context.Context) error {
 // findByValues looks for the rows that may have been saved without a mark of their own.
 func (f *fateFinder) findByValues(ctx context.Context) error {
 	rows := f.openRows(func(r *repeatedRow) bool {
-		mayBeUnmarked := !r.hasID() || r.isUnmarked() || r.mayBeThinned || r.holder == nil && f.Own != nil
+		mayBeUnmarked := !r.hasID() || r.isUnmarked() || r.mayBeThinned || f.restsOnOwn(r)
 		return mayBeUnmarked && r.removal != surelyRemoved && (r.time != anyArrival || f.Own != nil)
 	})
 	if len(rows) == 0 {

@@ -153,6 +153,7 @@ func TestNothingIsMarkedBeforeVersion4AndIDsStillCountOnce(t *testing.T) {
 			resent := timedDocuments(between(0, 50)...) + documents(between(50, 100)...) + documents(4998, 4999)
 			f.wantDoubted(node, resent+timedDocuments(6000+i)+documents(7000+i), 4998)
 			f.wantDoubted(node, documents(4999, 5000)+timedLines(5001))
+			f.wantDoubted(node, timedDocuments(between(100, 150)...)+documents(between(150, 200)...))
 			f.wantOnce(append(between(0, 5002), 6000+i, 7000+i))
 		}
 	})
@@ -201,4 +202,19 @@ func TestSlicesCountOnceAfterTheKeyWindow(t *testing.T) {
 
 func TestSlicesCountOnceAfterTheKeyWindowOnALargerNode(t *testing.T) {
 	isolate.ExpectFailure(t, "MRK1", isolate.Limits{}, func(t *testing.T) { sendLargeTwice(t, smallNodeBytes, ampleNodeBytes) })
+}
+
+// The log has no room for claims, so only the receipts of version 3 are left.
+func TestARetryAfterTheUpgradeCountsOnceWithoutItsClaims(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		f, room := newFleet(t), shard.NewLedger(2<<10)
+		f.logs = logtest.New(func(s logtypes.Shard) log.Machine { return room.NewMachine(fleetLayout, s) })
+		requests := []string{timedDocuments(between(0, 10)...), timedDocuments(10), documents(between(11, 30)...), documents(between(30, 50)...)}
+		for _, node := range []*ledger{f.addAtVersion3(), f.add(quota.Limits{})} {
+			for _, body := range requests {
+				f.wantDoubted(node, body)
+			}
+			f.wantOnce(between(0, 50))
+		}
+	})
 }
