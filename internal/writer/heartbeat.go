@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/idempotency"
 	"github.com/lanternwatch/shardlog/internal/shard"
@@ -17,7 +19,13 @@ func (c *Client) SendHeartbeats(ctx context.Context, shards []logtypes.Shard) (a
 		return nil
 	}
 	list := c.ListVersion()
-	canPut := sync.OnceValue(func() bool { return c.probeBlobs(ctx, shards[0]) == nil })
+	// The probe runs outside the Once, whose lock would stop a simulation's clock.
+	var probe errgroup.Group
+	startProbe := sync.OnceFunc(func() { probe.Go(func() error { return c.probeBlobs(ctx, shards[0]) }) })
+	canPut := func() bool {
+		startProbe()
+		return probe.Wait() == nil
+	}
 	var mu sync.Mutex
 	_ = ForEach(shards, func(_ int, to logtypes.Shard) error {
 		var q shard.AskService

@@ -39,11 +39,14 @@ type network struct {
 	late   sync.WaitGroup
 }
 
+// faultless is the key of a context whose calls meet no fault.
+type faultless struct{}
+
 // cross is one leg of a call, and reports whether it arrived.
 func (n *network) cross(ctx context.Context) bool {
 	wait, roll := n.upTo(20*time.Millisecond), n.below(1000)
 	switch {
-	case n.healed.Load():
+	case n.healed.Load() || ctx.Value(faultless{}) != nil:
 		roll = 1000
 	case roll < 3:
 		time.Sleep(n.upTo(longPause)) // a paused process does not see its deadline

@@ -22,6 +22,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
 	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
+	"github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/compactor"
 	"github.com/lanternwatch/shardlog/internal/dataset"
 	"github.com/lanternwatch/shardlog/internal/event"
@@ -63,6 +64,9 @@ type world struct {
 	nextID atomic.Int64
 	record record
 	totals *totals
+	// keyWindow and clock are the ingest nodes', and may be zero.
+	keyWindow time.Duration
+	clock     *clock.Clock
 }
 
 // totals adds up the counters of every node of every seed.
@@ -108,10 +112,16 @@ func TestRolesUnderFaults(t *testing.T) {
 	}
 }
 
-func simulate(t *testing.T, seed uint64, all *totals) {
+// newWorld's log nodes keep within room, if that is not nil.
+func newWorld(t *testing.T, seed uint64, all *totals, room *shard.Ledger) *world {
 	w := &world{t: t, net: &network{dice: newDice(seed, 0)}, blobs: blobtest.NewStore(), totals: all}
 	w.record.seen = map[logtypes.Shard]logtypes.Position{}
-	w.logs = logtest.New(func(s logtypes.Shard) log.Machine { return shard.NewMachine(layout, s) })
+	w.logs = logtest.New(func(s logtypes.Shard) log.Machine {
+		if room != nil {
+			return room.NewMachine(layout, s)
+		}
+		return shard.NewMachine(layout, s)
+	})
 	w.log = faultyLog{w.logs, w.net}
 	w.logs.SetHook(func(ctx context.Context, call logtest.Call) error {
 		if call.Method == "Append" || w.net.cross(ctx) {
@@ -121,7 +131,11 @@ func simulate(t *testing.T, seed uint64, all *totals) {
 	})
 	w.blobs.SetHook(w.net.blobHook)
 	w.blobs.SetAfterHook(w.net.blobHook)
+	return w
+}
 
+func simulate(t *testing.T, seed uint64, all *totals) {
+	w := newWorld(t, seed, all, nil)
 	ctx, stop := context.WithCancel(t.Context())
 	var nodes, clients sync.WaitGroup
 	defer nodes.Wait()
@@ -162,13 +176,17 @@ func (w *world) startNodes(ctx context.Context, seed uint64, nodes *sync.WaitGro
 	for i := range 2 {
 		// The second node of each role has a clock that is hours off.
 		now := func() time.Time { return time.Now().Add(time.Duration(i*(int(seed%3)-1)) * 5 * time.Hour) }
-		w.ingest[i] = ingest.New(ingest.Config{Log: w.log, Blobs: w.blobs, Shards: shards, Now: now}, quiet, nil)
-		nodes.Go(func() { _ = w.ingest[i].Run(ctx) })
-		for role, build := range []func(*prometheus.Registry) runner{
-			func(reg *prometheus.Registry) runner {
+		reg := prometheus.NewRegistry()
+		w.ingest[i] = ingest.New(ingest.Config{Log: w.log, Blobs: w.blobs, Shards: shards, Now: now, KeyWindow: w.keyWindow, Clock: w.clock}, quiet, reg)
+		nodes.Go(func() {
+			_ = w.ingest[i].Run(ctx)
+			w.totals.add(reg)
+		})
+		for role, build := range []func(*prometheus.Registry, log.Log) runner{
+			func(reg *prometheus.Registry, logs log.Log) runner {
 				me := query.Member{Name: fmt.Sprint("query", i)}
 				n, err := query.New(query.Config{
-					Name: me.Name, Members: []query.Member{me}, Shards: shards, Log: w.log, Blobs: w.blobs, Hurry: true, Now: now,
+					Name: me.Name, Members: []query.Member{me}, Shards: shards, Log: logs, Blobs: w.blobs, Hurry: true, Now: now,
 					Server: rpc.NewServer(link, quiet), Peers: peers, Processors: 2,
 				}, quiet, reg)
 				if err != nil {
@@ -177,14 +195,14 @@ func (w *world) startNodes(ctx context.Context, seed uint64, nodes *sync.WaitGro
 				w.query[i].Store(n)
 				return n
 			},
-			func(reg *prometheus.Registry) runner {
+			func(reg *prometheus.Registry, logs log.Log) runner {
 				// Each believes that it is alone, so that they collide.
 				me := workers("compactor")[i : i+1]
-				return compactor.New(compactor.Config{Name: me[0].Name, Members: me, Log: w.log, Blobs: w.blobs, Layout: layout, Hurry: true, Now: now}, quiet, reg)
+				return compactor.New(compactor.Config{Name: me[0].Name, Members: me, Log: logs, Blobs: w.blobs, Layout: layout, Hurry: true, Now: now}, quiet, reg)
 			},
-			func(reg *prometheus.Registry) runner {
+			func(reg *prometheus.Registry, logs log.Log) runner {
 				all := workers("retention")
-				return retention.New(retention.Config{Name: all[i].Name, Members: all, Log: w.log, Blobs: w.blobs, Layout: layout, Hurry: true, Now: now}, quiet, reg)
+				return retention.New(retention.Config{Name: all[i].Name, Members: all, Log: logs, Blobs: w.blobs, Layout: layout, Hurry: true, Now: now}, quiet, reg)
 			},
 		} {
 			first := make(chan struct{})
@@ -198,8 +216,8 @@ func (w *world) startNodes(ctx context.Context, seed uint64, nodes *sync.WaitGro
 
 type runner interface{ Run(context.Context) error }
 
-// supervise kills a node now and then, and starts it again with nothing.
-func (w *world) supervise(ctx context.Context, d *dice, build func(*prometheus.Registry) runner, built func()) {
+// supervise kills a node now and then, and starts it again with nothing. As in a cluster, it also ends when it hears of a loss.
+func (w *world) supervise(ctx context.Context, d *dice, build func(*prometheus.Registry, log.Log) runner, built func()) {
 	for ctx.Err() == nil {
 		life, kill := context.WithCancel(ctx)
 		time.AfterFunc(d.upTo(time.Minute), func() {
@@ -208,7 +226,7 @@ func (w *world) supervise(ctx context.Context, d *dice, build func(*prometheus.R
 			}
 		})
 		reg := prometheus.NewRegistry()
-		node := build(reg)
+		node := build(reg, log.WatchHistory(w.log, shards, func(logtypes.Shard) { kill() }))
 		built()
 		_ = node.Run(life)
 		kill()
@@ -219,9 +237,10 @@ func (w *world) supervise(ctx context.Context, d *dice, build func(*prometheus.R
 
 // persist sends a request until it is answered, as a client with a key would.
 func (w *world) persist(d *dice, send func(context.Context, *ingest.Node) error) {
+	var err error
 	for began := time.Now(); time.Since(began) < time.Hour; time.Sleep(100 * time.Millisecond) {
 		ctx, cancel := context.WithTimeout(w.t.Context(), 5*time.Second)
-		err := send(ctx, w.ingest[d.below(2)])
+		err = send(ctx, w.ingest[d.below(2)])
 		cancel()
 		if err == nil {
 			return
@@ -231,7 +250,7 @@ func (w *world) persist(d *dice, send func(context.Context, *ingest.Node) error)
 			return
 		}
 	}
-	w.t.Error("a request was never answered")
+	w.t.Errorf("a request was never answered: %v", err)
 }
 
 func (w *world) write(d *dice) {

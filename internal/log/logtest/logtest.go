@@ -238,12 +238,32 @@ func (l *Log) Lose(shard logtypes.Shard, kept logtypes.Position) error {
 			return err
 		}
 	}
+	s.resumeAfterLoss(kept)
+	return nil
+}
+
+// PrepareLoss returns a function that has a shard lose all records that follow this call. Unlike Lose, it allows trims and earlier losses.
+func (l *Log) PrepareLoss(shard logtypes.Shard) (lose func() error) {
+	s := l.lock(shard)
+	defer s.mu.Unlock()
+	kept, snapshot := s.last, s.machine.Snapshot(nil)
+	return func() error {
+		s := l.lock(shard)
+		defer s.mu.Unlock()
+		if err := s.machine.Restore(snapshot); err != nil {
+			return err
+		}
+		s.resumeAfterLoss(kept)
+		return nil
+	}
+}
+
+func (s *shardLog) resumeAfterLoss(kept logtypes.Position) {
 	s.last = logtypes.StartOfHistory(s.last.History() + 1)
 	s.trimmed, s.entries = s.last, nil
 	if machine, ok := s.machine.(log.Reconciler); ok {
 		machine.NoteLoss(kept, s.last)
 	}
-	return nil
 }
 
 // Begin has a shard that has no records go on above a position, as after a restore.
