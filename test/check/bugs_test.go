@@ -27,6 +27,8 @@ const (
 	kills = "--faults=kill --hold=1s --duration=15s"
 	cuts  = "--faults=cut-minority,cut-majority --hold=5s --duration=30s"
 	calm  = "--faults=kill-sequencer --hold=1s --rest=8s --duration=25s --watch-rate=4000"
+	// lateResends lasts for several lives of a key.
+	lateResends = "--faults=kill --hold=1s --duration=80s --key-window=12s --also=marks"
 	// restarts leaves time for views to be saved, and then has them built again.
 	// Slices are also read to be merged, and by builds that the next restart cuts short. Only one that reached an answer was checked.
 	restarts = "--faults=kill-all,rolling-restart --hold=1s --rest=12s --duration=100s --watch-rate=10000" +
@@ -43,6 +45,9 @@ var plantedBugs = []plantedBug{
 	{history.Once, "a key that tells its age is taken for new once it is forgotten", "shard/batches.go",
 		"case b.Keyed && outOfWindow(b.KeyTime, max(mem.horizon, now.Add(-r.KeyWindow)), now, b.Date):", "case false:",
 		"--faults=kill-sequencer --hold=1s --duration=90s --key-window=12s"}, // most keys stay for two lives of a request beyond the window
+	{history.Marks, "an event whose claim is forgotten passes for new", "shard/forgotten.go", "	f.claimTimes.addAll(c.times)\n", "", lateResends},
+	{history.Marks, "a batch whose receipt is forgotten passes for new", "shard/forgotten.go", "			k.times.addAll(group.times)\n", "", lateResends},
+	{history.Marks, "a merge drops the marks", "block/mergefield.go", "in.Block.storedPlaces()[", "in.Block.places[", lateResends},
 	{history.Whole, "a scan skips a block's first millisecond", "query/scan/scan.go",
 		"return window.Intersect(Times(b))", "return window.Intersect(sql.Range{Min: int64(b.MinTime) + 1, Max: int64(b.MaxTime)})", kills},
 	{history.Exact, "a pane is used though the window only crosses it", "query/views/state/pane.go",

@@ -74,8 +74,9 @@ type lane struct {
 	index int
 	token string
 	// edition is the latest of its definitions that was acknowledged.
-	edition atomic.Int64
-	tails   [2]tail
+	edition  atomic.Int64
+	tails    [2]tail
+	resender resender
 
 	mu    sync.Mutex
 	saved []history.Op // keyed batches and deletes that were acknowledged, to send again

@@ -11,10 +11,11 @@ const (
 	Tails        = "tails"        // two tails, whose cursors go from node to node
 	Sources      = "sources"      // senders that race for the same offsets
 	Replacements = "replacements" // of all events, beside batches and each other
+	Marks        = "marks"        // events with ids and keyed requests that come again, however late
 )
 
 // Features lists them all.
-var Features = []string{Search, Derived, Weights, Tails, Sources, Replacements}
+var Features = []string{Search, Derived, Weights, Tails, Sources, Replacements, Marks}
 
 // A Page is one call of a tail, and its reply. The first that succeeds has no cursor, and so begins the tail.
 type Page struct {
@@ -35,6 +36,23 @@ type TailedEvent struct {
 	Mask       uint64
 	Note       string
 }
+
+// A Resend is one call about the events of the feature Marks. Each has a number, and a time of its own.
+type Resend struct {
+	// Sent are a write's events, and Refused those of them that it was told may have been deleted.
+	Sent, Refused []int `json:",omitempty"`
+	// DeletesBelow is set in a delete. That takes the events below it for which MayBeDeleted holds.
+	DeletesBelow int `json:",omitzero"`
+	// IsRead says that the call counted the events. Found has each as often as it is there.
+	IsRead bool  `json:",omitzero"`
+	Found  []int `json:",omitempty"`
+}
+
+// DeletedEvery is the distance between the events that a Resend's delete may take.
+const DeletedEvery = 5
+
+// MayBeDeleted reports whether any delete takes the event with that number.
+func MayBeDeleted(event int) bool { return event%DeletedEvery == 0 }
 
 // Offsets are those of a source from First up to Next.
 type Offsets struct {

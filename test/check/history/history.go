@@ -45,6 +45,7 @@ const (
 	Define    Kind = "define" // puts the definitions whose edition is in ID
 	Tail      Kind = "tail"   // one call of the tail in ID
 	Locate    Kind = "locate" // asks where a source goes on
+	Resending Kind = "resend" // a call of the feature Marks
 	Admin     Kind = "admin"
 	Visit     Kind = "visit"  // a call by or about a tenant that comes and goes
 	Alert     Kind = "alert"  // anything about the tenant that has alert rules
@@ -94,6 +95,7 @@ type Op struct {
 	Settings  *Settings                        `json:",omitzero"`
 	Fault     *FaultInfo                       `json:",omitzero"`
 	Stay      *Stay                            `json:",omitzero"`
+	Resend    *Resend                          `json:",omitzero"`
 	Page      *Page                            `json:",omitzero"`
 	Source    *Offsets                         `json:",omitzero"` // all that a source has, as a reply told it
 	Alerting  *Alerting                        `json:",omitzero"`

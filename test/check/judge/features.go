@@ -20,6 +20,8 @@ func (v *Verdict) checkFeatures(d *dataset) {
 			v.checkSources(d)
 		case history.Replacements:
 			v.checkReplacements(d)
+		case history.Marks:
+			v.checkMarks()
 		}
 	}
 }

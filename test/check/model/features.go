@@ -13,6 +13,7 @@ func featureDatasets(seed int, also []string) (named []*Dataset) {
 		{Name: "annotated", Annotated: true, Features: []string{history.Search, history.Derived, history.Weights, history.Tails}},
 		{Name: "sourced", Features: []string{history.Sources}},
 		{Name: "replaced", Features: []string{history.Replacements}},
+		{Name: "marked", Features: []string{history.Marks}},
 	} {
 		d.Tenant, d.Partitions, d.Resizes = fmt.Sprintf("c%d", seed), 4, true
 		d.Features = slices.DeleteFunc(d.Features, func(name string) bool { return !slices.Contains(also, name) })
