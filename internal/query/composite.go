@@ -253,7 +253,7 @@ func (c *composite) Dataset(name string) (*relational.Dataset, error) {
 	var reply *leaf.Reply
 	err := c.wait(func() (err error) {
 		e := c.executionFor(leaf.Request{Op: leaf.Describe, Dataset: shard.DatasetID{Tenant: c.tenant.ID, Name: name}, ReadTimeout: c.req.ReadTimeout}, nil)
-		reply, err = e.readAll(c.ctx)
+		reply, err = e.readAll(c.ctx, false)
 		if err != nil {
 			return err
 		}

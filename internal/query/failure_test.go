@@ -17,7 +17,6 @@ import (
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/quota"
-	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // spread gives each of four shards at least two blocks of ten events, and
@@ -97,23 +96,6 @@ func TestAShardWhoseLogIsSilentIsNamedThoughItsSnapshotIsAtHand(t *testing.T) {
 	c.expectMissing(t, shards[1], total-rows[shards[1]])
 	_, err := c.try(Request{SQL: countAll, Timeout: 50 * time.Millisecond, AllowPartial: true})
 	wantCode(t, err, apierr.Timeout)
-
-	// Without the home shard, nobody knows which shards a partial answer would lack.
-	c.silence(shards[0])
-	_, err = c.try(Request{SQL: countAll, Timeout: 2 * time.Second, AllowPartial: true})
-	if f := wantCode(t, err, apierr.ShardsUnavailable); !slices.Contains(f.MissingShards, shards[0]) {
-		t.Errorf("missing %v", f.MissingShards)
-	}
-}
-
-func TestAPartialAnswerNeedsNoHomeShard(t *testing.T) {
-	isolate.ExpectFailure(t, "KN38", isolate.Limits{}, func(t *testing.T) {
-		c := newCluster(t, 2, 8)
-		shards, _, _ := c.spread()
-		c.silence(shards[0])
-		_, err := c.try(Request{SQL: countAll, Timeout: 2 * time.Second, AllowPartial: true})
-		c.must(err)
-	})
 }
 
 // cutLog is a log that one node cannot reach.

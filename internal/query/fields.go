@@ -45,7 +45,7 @@ func (n *Node) describe(ctx context.Context, tenant Tenant, dataset string, read
 	id := shard.DatasetID{Tenant: tenant.ID, Name: dataset}
 	err = betweenReplacements(ctx, func() error {
 		return n.attempt(ctx, leaf.Request{Op: leaf.Describe, Dataset: id, ReadTimeout: readTimeout}, nil, func(e *execution) error {
-			reply, err = e.readAll(ctx)
+			reply, err = e.readAll(ctx, false)
 			return err
 		})
 	})

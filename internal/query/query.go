@@ -282,7 +282,7 @@ func (e *execution) coordinate(ctx context.Context, kind queryKind, req Request)
 		defer func() { e.node.releaseHolds(e.req.Dataset.Tenant, hold, holders) }()
 	}
 	start := time.Now()
-	reply, err := e.readAll(ctx)
+	reply, err := e.readAll(ctx, req.AllowPartial)
 	if err != nil {
 		return nil, err
 	}

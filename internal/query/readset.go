@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/lanternwatch/shardlog/internal/base/access"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/query/leaf"
 )
 
@@ -15,7 +16,8 @@ import (
 // this very query is sure to list the shards of all acknowledged batches. Asking
 // it first would cost a round trip, so the last known span is read at once, home
 // included, and the home's reply then says whether that was right.
-func (e *execution) readAll(ctx context.Context) (*leaf.Reply, error) {
+// With allowPartial, a survey of the other shards can stand in for that reply.
+func (e *execution) readAll(ctx context.Context, allowPartial bool) (*leaf.Reply, error) {
 	id, layout := e.req.Dataset, e.node.layout
 	span, guessed := e.node.spans.Get(id)
 	// With ifWhole, a node that is asked for all of the guessed shards scans them only if
@@ -35,46 +37,54 @@ func (e *execution) readAll(ctx context.Context) (*leaf.Reply, error) {
 				return p.Reply, cmp.Or(checkCover(p.Reply, layout.ReadSet(id, p.Home.Span)), checkGenerations(p.Read))
 			}
 		}
-		asked := span
-		span, err = e.trueSpan(got)
-		if err != nil {
-			return nil, err
+		home := homeAmong(got)
+		if home == nil {
+			return e.readWithoutHome(ctx, allowPartial, got, span)
 		}
-		if declined || span < asked {
-			continue // If it shrank, the replies cannot be taken apart.
+		if !home.Exists {
+			e.node.spans.Put(id, 1, 1)
+			return nil, access.NoDataset(id.Name)
 		}
-		shards := layout.ReadSet(id, span)
-		if span > asked {
-			rest, err := e.gather(ctx, false, shards[asked:])
-			if err != nil {
-				return nil, err
-			}
-			got.Add(rest)
+		e.node.spans.Put(id, home.Span, 1)
+		if !declined && home.Span >= span {
+			return e.readRest(ctx, got, layout.ReadSet(id, home.Span), span)
 		}
-		reply, err := e.merge(ctx, got, shards)
-		if err != nil {
-			return nil, err
-		}
-		return reply, checkGenerations(reply.Read)
+		span = home.Span // If it shrank, the replies cannot be taken apart.
 	}
 }
 
-// trueSpan finds the span that the home shard reported among the replies, and remembers it.
-func (e *execution) trueSpan(got nodeReplies) (uint32, error) {
-	var home *leaf.Home
+// homeAmong returns the latest that the replies have from the home shard, or nil.
+func homeAmong(got nodeReplies) (home *leaf.Home) {
 	for _, p := range got.Replies {
 		home = home.Later(p.Home)
 	}
-	if home == nil {
-		// Not even a partial answer can be given, as it could not name the rest.
-		f := missing(got.Missing)
-		f.Message = "the shard that lists the dataset's shards cannot be read: try again"
-		return 0, f
+	return home
+}
+
+// readRest reads the shards after the first asked ones, whose replies are in got, and merges all replies.
+func (e *execution) readRest(ctx context.Context, got nodeReplies, shards []logtypes.Shard, asked uint32) (*leaf.Reply, error) {
+	if int(asked) < len(shards) {
+		rest, err := e.gather(ctx, false, shards[asked:])
+		if err != nil {
+			return nil, err
+		}
+		got.Add(rest)
 	}
-	if !home.Exists {
-		e.node.spans.Put(e.req.Dataset, 1, 1)
-		return 0, access.NoDataset(e.req.Dataset.Name)
+	reply, err := e.merge(ctx, got, shards)
+	if err != nil {
+		return nil, err
 	}
-	e.node.spans.Put(e.req.Dataset, home.Span, 1)
-	return home.Span, nil
+	return reply, checkGenerations(reply.Read)
+}
+
+// readWithoutHome goes on after the home shard's log has failed to answer, if the answer may be partial.
+func (e *execution) readWithoutHome(ctx context.Context, allowPartial bool, got nodeReplies, asked uint32) (*leaf.Reply, error) {
+	if allowPartial {
+		if s := e.surveyShards(ctx, slices.Concat(got.Missing, e.givenUp)); s != nil {
+			return e.readSurveyed(ctx, s, got, asked)
+		}
+	}
+	f := missing(got.Missing)
+	f.Message = "the shard that lists the dataset's shards cannot be read: try again"
+	return nil, f
 }
