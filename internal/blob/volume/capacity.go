@@ -1,11 +1,8 @@
 package volume
 
 import (
-	"cmp"
-	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/disk"
@@ -17,7 +14,7 @@ import (
 // segments, and a node copies only what fits in its share of that.
 //
 // Anything else on the disk can take the reserve, so freeing must not depend on it. Without
-// room, a node punches holes where the dead records lie, and moves the rest a step at a time.
+// room, a node frees a segment where it lies, a step at a time: see inplace.go.
 const (
 	reserveSegments = 8
 	// On a small disk the reserve is at most this fraction of the room, and segments shrink with it.
@@ -137,93 +134,6 @@ func (v *Volume) claimCapacity(f disk.File, size int64) error {
 		_ = f.Truncate(0) // at once, since a removed file's room comes back slowly
 	}
 	return err
-}
-
-// moveWithoutCapacity empties a segment whose live records can't all be copied first. It frees what
-// is dead where it lies. Then it frees each step's records as soon as their copies are durable,
-// so it needs room for only one step, and stopping half way has cost none.
-func (v *Volume) moveWithoutCapacity(ctx context.Context, seg *segment, records []record) error {
-	slices.SortFunc(records, byOffset)
-	v.mu.RLock()
-	size := seg.size
-	v.mu.RUnlock()
-	if _, live := prefixOf(records, size); live != seg.hollowedAt {
-		if err := v.hollow(seg, records, size); err != nil {
-			return err
-		}
-		seg.hollowedAt = live
-	}
-	for next := 0; next < len(records); {
-		count, err := v.nextStep(records[next:])
-		if errors.Is(err, disk.ErrFull) && v.dropBallast() {
-			count, err = v.nextStep(records[next:])
-		}
-		if err := cmp.Or(ctx.Err(), err); err != nil {
-			return err
-		}
-		if err := v.moveBatch(records[next : next+count]); err != nil {
-			return err
-		}
-		_ = v.syncMarks() // without them, a restart has to find out which of two records is intact
-		// A record that could not be read has stayed, and must be stepped around.
-		stayed := slices.DeleteFunc(slices.Clone(records[:next+count]), func(rec record) bool { return !v.isAt(rec) })
-		records, next = append(stayed, records[next+count:]...), len(stayed)
-		end := size
-		if next < len(records) {
-			end = int64(records[next].at.offset)
-		}
-		if err := v.hollow(seg, stayed, end); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// nextStep returns how many of the records there is room to move at once.
-func (v *Volume) nextStep(records []record) (int, error) {
-	space, err := v.cfg.Dir.Space()
-	if err != nil {
-		return 0, err
-	}
-	count, bytes := prefixOf(records, min(v.segmentBytes.Load()/stepsPerSegment, space.Free/maxSharers))
-	if space.Free < bytes+disk.PageBytes {
-		return 0, fmt.Errorf("%w: %d bytes free, and %d to copy out of the emptiest segment", disk.ErrFull, space.Free, bytes)
-	}
-	return count, nil
-}
-
-// isAt reports whether the index still points at a record.
-func (v *Volume) isAt(rec record) bool {
-	v.mu.RLock()
-	defer v.mu.RUnlock()
-	at, ok := v.index.get(rec.name)
-	return ok && at.samePlace(rec.at)
-}
-
-// hollow frees all of a closed segment below end, but for the records to keep, which are in order.
-// That gives up no more than removing the segment would, once those had been moved. A dead
-// record whose mark is lost in a power cut comes back as a damaged copy, as it does after erase.
-func (v *Volume) hollow(seg *segment, keep []record, end int64) error {
-	f, err := v.cfg.Dir.Open(seg.id.name(segmentSuffix))
-	if err != nil {
-		return err
-	}
-	defer f.Close()
-	from := int64(0)
-	for _, rec := range keep {
-		if to := int64(rec.at.offset); to > from {
-			if err := f.Punch(from, to-from); err != nil {
-				return err
-			}
-		}
-		from = int64(rec.at.offset) + recordBytes(rec.name, rec.at.size)
-	}
-	if end > from {
-		if err := f.Punch(from, end-from); err != nil {
-			return err
-		}
-	}
-	return v.sync(f) // some file systems hand the pages out again only after this
 }
 
 // checkCapacityToMove fails unless a segment's live records can be copied, even if

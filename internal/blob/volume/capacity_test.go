@@ -11,7 +11,6 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/disk"
-	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // openWithSegments is open for segments of several pages, in which holes free something.
@@ -115,7 +114,7 @@ func TestAFailedReadAtStartDoesNotPreferAHole(t *testing.T) {
 		t.Fatal(err)
 	}
 	moved, _, _ := f.locate(name)
-	if err := f.hollow(f.segments[hole.file], nil, recordBytes(name, hole.size)); err != nil {
+	if err := f.freeFrom(f.segments[hole.file], 0, nil); err != nil {
 		t.Fatal(err)
 	}
 	v := &Volume{cfg: f.cfg, logger: slog.New(slog.DiscardHandler)}
@@ -233,7 +232,7 @@ func TestAHoleIsNotPreferredWhileNeitherRecordCanBeRead(t *testing.T) {
 		t.Fatal(err)
 	}
 	f.old.seal(nil)
-	if err := f.hollow(f.segments[hole.file], nil, recordBytes(name, hole.size)); err != nil {
+	if err := f.freeFrom(f.segments[hole.file], 0, nil); err != nil {
 		t.Fatal(err)
 	}
 	// The hole's file is taken in last, whichever is listed first.
@@ -282,19 +281,43 @@ func TestRoomIsFreedWithoutADeadPage(t *testing.T) {
 	open(t, f.dir.Crash()).mustHave(kept...)
 }
 
+// B9. A power cut before any fsync loses nothing, and the next start goes on freeing.
 func TestRoomIsFreedWithoutAnyRoomOrHoles(t *testing.T) {
-	isolate.ExpectFailure(t, "B9", isolate.Limits{}, func(t *testing.T) {
-		f := openWithSegments(t, newDisk(1), 256<<10)
-		f.dir.SetHook(func(op disk.Op, _ string) error {
-			if op == disk.OpPunch {
-				return errors.ErrUnsupported
-			}
-			return nil
-		})
-		names := f.fill(900, 1000)
-		f.upkeepAfter(0)
-		f.deleteTwoOfThree(names)
-		f.dir.SetCapacity(f.dir.Used())
-		f.upkeepAfter(0)
+	f := openWithSegments(t, newDisk(1), 256<<10)
+	withoutHoles := func(op disk.Op, _ string) error {
+		if op == disk.OpPunch {
+			return errors.ErrUnsupported
+		}
+		return nil
+	}
+	f.dir.SetHook(withoutHoles)
+	names := f.fill(900, 1000)
+	f.upkeepAfter(0)
+	kept := f.deleteTwoOfThree(names)
+	before := f.dir.Used()
+	f.dir.SetCapacity(before)
+	var crashed []*disk.Fake
+	f.dir.SetHook(func(op disk.Op, file string) error {
+		if op == disk.OpSync {
+			crashed = append(crashed, f.dir.Clone().Crash())
+		}
+		return withoutHoles(op, file)
 	})
+	f.upkeepAfter(0)
+	if used := f.dir.Used(); used > before*4/10 {
+		t.Errorf("%d of %d bytes are still taken, and a third are live", used, before)
+	}
+	f.mustHave(kept...)
+	for _, dir := range crashed {
+		dir.SetHook(withoutHoles)
+		dir.SetCapacity(before)
+		again := openWithSegments(t, dir, 256<<10)
+		for range 3 {
+			_ = again.Upkeep(t.Context())
+		}
+		again.mustHave(kept...)
+		if used := dir.Used(); used > before/2 {
+			t.Fatalf("after a power cut, %d of %d bytes stay taken", used, before)
+		}
+	}
 }

@@ -56,6 +56,7 @@ package volume
 // Each entry gives the place of a dead record's table and data; its CRC starts from the seed. An entry of offset and
 // length 0 says that all before it read as zeros: they are holes, or were overwritten where the file system has none.
 // Damaged entries are skipped. On a full disk, the headers of dead and moved records may become holes too.
+// Without holes the segment is shortened instead, and entries beyond its end are ignored.
 //
 // # Order of writes
 //

@@ -120,9 +120,7 @@ func (v *Volume) rewrite(ctx context.Context, segments []*segment) (stuck []*seg
 		if err == nil {
 			err = v.move(ctx, survivors[seg.id])
 		} else if errors.Is(err, disk.ErrFull) {
-			if failed := v.moveWithoutCapacity(ctx, seg, survivors[seg.id]); !errors.Is(failed, errors.ErrUnsupported) {
-				err = failed
-			}
+			err = v.moveWithoutCapacity(ctx, seg, survivors[seg.id])
 		}
 		if errors.Is(err, disk.ErrFull) { // the next may yet free some room in place
 			stuck, noCapacity = append(stuck, seg), err
@@ -266,7 +264,11 @@ func (v *Volume) zero(seg *segment, extents []extent) error {
 	}
 	defer f.Close()
 	var zeros []byte
+	size := v.sizeOf(seg)
 	for _, e := range extents {
+		if int64(e.offset) >= size {
+			continue // it went when the segment was shortened, and zeros would take its room again
+		}
 		// A hole also frees the room, where zeros would fill the holes that are there already.
 		err := f.Punch(int64(e.offset), int64(e.length))
 		if errors.Is(err, errors.ErrUnsupported) {
