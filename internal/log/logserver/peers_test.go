@@ -25,6 +25,7 @@ func (c gatedConn) Write(p []byte) (int, error) {
 
 // A node's port takes nothing more, while the connections that it has made still work.
 func TestALogNodeWhosePortIsBlockedGivesUpItsLogs(t *testing.T) {
+	t.Parallel()
 	for name, keepsOpen := range map[string]bool{"all traffic": false, "new connections": true} {
 		for victim := range 3 {
 			t.Run(fmt.Sprint(name, "/", victim), func(t *testing.T) {
