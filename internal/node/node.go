@@ -73,6 +73,7 @@ type node struct {
 	self      cluster.Node
 	dir       disk.Dir
 	diskWatch disk.Watch
+	folder    *folderSettings
 	tls       *certs.Identity // nil without TLS
 	dial      rpc.DialFunc
 	memory    int64

@@ -239,7 +239,7 @@ func (n *node) beLog() error {
 	server, err := logserver.New(logserver.Config{
 		Name: n.self.Name, Cluster: logCluster(n.file), RPC: n.rpc(), Listener: listener, Dir: n.dir,
 		MemberList: logMembers.listed(n.file), Clock: n.now, Hurry: n.file.Hurry, AskClients: n.askWitnesses,
-		OneMachine: shareAnAddress(n.file, cluster.Log),
+		OneMachine: shareAnAddress(n.file, cluster.Log), FolderVersion: n.folder.recordedVersion,
 		Machine: func(id logtypes.Shard) log.Machine {
 			if id == logtypes.Control {
 				return control.NewMachine()

@@ -33,6 +33,8 @@ type folderSettings struct {
 	dir   disk.Dir
 	fixed string
 	floor atomic.Uint32 // only rises, and may be ahead of the file
+	// recordedFloor is the file's. Once it has risen, an earlier build refuses the folder.
+	recordedFloor atomic.Uint32
 
 	mu       sync.Mutex // held while the file is written
 	recorded string
@@ -49,7 +51,8 @@ func (n *node) checkSettings() error {
 	if err := s.noteFloor("the data in "+n.self.Dir, max(floor, n.file.ClusterVersion)); err != nil {
 		return err
 	}
-	n.api.Versions = s
+	s.recordedFloor.Store(uint32(floor))
+	n.api.Versions, n.folder = s, s
 
 	// They are recorded only once the control log has answered, which shows that the cluster has
 	// them too. A slip in a new host's file can then be put right without touching its folders.
@@ -116,7 +119,8 @@ func (s *folderSettings) noteFloor(of string, to version.Cluster) error {
 func (s *folderSettings) record() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	line := fmt.Sprint(s.fixed, versionSuffix, s.Spoken().Floor)
+	floor := s.Spoken().Floor
+	line := fmt.Sprint(s.fixed, versionSuffix, floor)
 	if line == s.recorded {
 		return nil
 	}
@@ -124,7 +128,12 @@ func (s *folderSettings) record() error {
 		return err
 	}
 	s.recorded = line
+	s.recordedFloor.Store(uint32(floor))
 	return nil
+}
+
+func (s *folderSettings) recordedVersion() version.Cluster {
+	return version.Cluster(s.recordedFloor.Load())
 }
 
 func encodeSettings(line []byte) []byte {

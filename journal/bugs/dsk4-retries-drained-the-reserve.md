@@ -1,9 +1,9 @@
 # DSK4: A program that kept trying to write drained the reserve
 
-- Status: partly fixed
+- Status: fixed, from cluster version 4
 - Kind: hang
 - Found by: a model's outside test
-- Test: `TestAProgramThatKeepsWritingGetsLittleOfTheReserve` in internal/log/logserver. For what is left, `TestOpenBugs/DSK4` in test/known is expected to fail
+- Test: `TestALogWithoutAnyRoomOutlastsRewritesAndPowerCuts` in internal/log/logserver, and before `finalize`, `TestAProgramThatKeepsWritingGetsLittleOfTheReserve` there
 - Cost: on a full disk, each write that needs a new block fails once, and waits for an fsync of the reserve
 
 **How it showed.** Another program filled the log disks, and tried again every 0.5 s. The 22nd delete of 500 bytes got 503, and so did a drop.
@@ -12,4 +12,4 @@
 
 **Fix.** It gives up the batch's size, rounded up to a block. If the write still fails, it doubles that each time, up to 256 KiB.
 
-**What is left.** A program that writes between the two still gets what was given up, and on ext4 that can drain the reserve: see [CAP4](cap4-retries-without-a-pause.md). Only writing into the reserve's own file would close that, as for [LED7](led7-a-restart-lost-the-reserve-to-root.md).
+A program that wrote between the two still got what was given up ([CAP4](cap4-retries-without-a-pause.md)). So from cluster version 4 the node gives up nothing, and [writes into the reserve's own file](../writing-into-the-reserve.md).

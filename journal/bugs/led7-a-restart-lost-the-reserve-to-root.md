@@ -1,9 +1,9 @@
 # LED7: On ext4 disks that root had filled, a restart of the log nodes stopped the cluster
 
-- Status: partly fixed: open, for lack of time, for nodes that don't run as root
+- Status: fixed, from cluster version 4
 - Kind: hang
 - Found by: a model's outside test
-- Test: `TestAStartTakesTheReserveBackFromRootsBlocks` in internal/log/logserver. Expected to fail: `TestALogIsFreedAfterRootTookItsOwnBlocksToo` in internal/log/logserver
+- Test: `TestAStartTakesTheReserveBackFromRootsBlocks`, `TestALogIsFreedAfterRootTookItsOwnBlocksToo` and `TestALogWithoutAnyRoomOutlastsRewritesAndPowerCuts` in internal/log/logserver
 - Cost: none
 
 **How it showed.** A program of root's took the last byte, the 5% that ext4 keeps for root included. The log nodes restarted, and no log recovered, so nothing could be dropped.
@@ -12,4 +12,4 @@
 
 **Fix.** A start always tries.
 
-**What remains.** A node that is not root gets nothing back that it frees until root's blocks are whole again, with or without a restart. It would have to write into its reserve's file, and never free it. Until then the operator must free what root took.
+That did not help a node that is not root, which gets nothing back that it frees until root's blocks are whole again. From cluster version 4 the reserve outlasts its process, and the node [writes into the reserve's own file](../writing-into-the-reserve.md).

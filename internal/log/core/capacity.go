@@ -4,7 +4,7 @@ package core
 // Two things could take that room.
 //
 // Whatever else is on the disk could. So the node holds a reserve, which it counts as free for the
-// records that lead to freeing, and gives up as writes need it.
+// records that lead to freeing, and which writes use up as they need it.
 //
 // Its own entries could. Sequencers refuse records only once a majority is short of room, and until
 // then a follower with less would be fed to its last byte. So it is sent no entries while the others can
@@ -15,8 +15,11 @@ package core
 // ReserveWanted is how much room the node should hold against others on its disk.
 // It is enough to take removals, and then to rewrite, with not a byte free beside it.
 func (n *Node) ReserveWanted() int64 {
-	return n.cfg.Tuning.HeadroomBytes/8*5 + n.rewriteBytes(n.space.stateBytes)
+	return n.cfg.Tuning.HeadroomBytes/8*5 + n.RewriteBytes()
 }
+
+// RewriteBytes is about what a rewrite takes once all that is committed has been trimmed.
+func (n *Node) RewriteBytes() int64 { return n.rewriteBytes(n.space.stateBytes) }
 
 // InFlight is the most that the node would still write if it learnt now that its disk is full, but for a rewrite that fits the reserve.
 // That includes what the next rewrite may have to write beyond the states as they were last counted.

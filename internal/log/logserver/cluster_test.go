@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -55,13 +56,13 @@ type node struct {
 
 func newDisk() *disk.Fake { return disk.NewFake(rand.New(rand.NewPCG(rand.Uint64(), 0))) }
 
-// hollowReserve gives the reserve no bytes. A fake disk would not count them, since the file has no name,
-// and zeroing them is so slow under the race detector that it holds up the node's writes.
+// hollowReserve gives the reserve no bytes. Zeroing
+// them is so slow under the race detector that it holds up the node's writes.
 type hollowReserve struct{ *disk.Fake }
 
 func (d hollowReserve) Create(name string) (disk.File, error) {
 	f, err := d.Fake.Create(name)
-	if err == nil && name == "reserve" {
+	if err == nil && strings.EqualFold(name, "reserve") {
 		f = hollowFile{f}
 	}
 	return f, err

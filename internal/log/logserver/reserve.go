@@ -1,15 +1,18 @@
 package logserver
 
 import (
+	"errors"
 	"sync"
 	"sync/atomic"
 
 	"github.com/lanternwatch/shardlog/internal/disk"
+	"github.com/lanternwatch/shardlog/internal/log/core"
+	"github.com/lanternwatch/shardlog/internal/log/wal"
 )
 
 const (
-	// reserveName is the reserve's file for the instant that it has a name.
-	reserveName = "reserve"
+	// unnamedReserve is the reserve's file before cluster version 4, for the instant that it has a name.
+	unnamedReserve = "reserve"
 	// reserveStep is the most that the reserve gives up at a time, and the least by which it is adjusted.
 	reserveStep = 256 << 10
 	blockBytes  = 4 << 10
@@ -24,14 +27,18 @@ const (
 	cushionBatches, maxCushion, cushionLeaves = 4, 64 << 20, 256 << 20
 )
 
-// reserve holds room on the disk, which nothing else can then take: see core/capacity.go. It is an open
-// file without a name, so that no copy of the folder includes it and it ends with the process.
-// A node that can't get one does without.
+// reserve holds room on the disk, which nothing else can then take: see core/capacity.go. A node that can't get one does without.
+//
+// From cluster version 4 it is the file that the log overflows into. The release before could not read that, so until
+// then it is an open file without a name, which gives its room up for each write, and may lose it to other programs.
 type reserve struct {
-	mu    sync.Mutex
-	dir   disk.Dir
-	file  disk.File    // nil until it could be created
-	bytes atomic.Int64 // changed under mu
+	mu  sync.Mutex
+	dir *wal.Overflow
+	// mayOverflow reports whether the folder is closed to releases before cluster version 4.
+	mayOverflow func() bool
+	overflows   atomic.Bool  // whether file is the one that the log overflows into
+	file        disk.File    // nil until it could be created
+	bytes       atomic.Int64 // the file's size, changed under mu
 
 	// wanted and inFlight are the node's last word. arriving is the room for frames that it is yet to be given.
 	wanted, inFlight, arriving atomic.Int64
@@ -47,6 +54,43 @@ func (r *reserve) noteBatch(bytes int) {
 	r.largestBatch.Store(max(r.largestBatch.Load(), int64(bytes)))
 }
 
+// wantedBy returns the size that the reserve should have. One that the log overflows into must take a
+// rewrite while it still holds the last, since the room of that one's old files may have gone to other programs.
+func (r *reserve) wantedBy(n *core.Node) int64 {
+	if !r.overflows.Load() {
+		return n.ReserveWanted()
+	}
+	return n.ReserveWanted() + max(n.RewriteBytes(), r.dir.Used())
+}
+
+// startOverflowing changes to the file that the log overflows into, if that is allowed and there is room for both for a moment.
+func (r *reserve) startOverflowing(free int64) error {
+	held := r.bytes.Load()
+	if r.overflows.Load() || !r.dir.HasReserve() && !r.mayOverflow() || held > 0 && free < held+reserveLeaves {
+		return nil
+	}
+	f, err := r.dir.Reserve()
+	if err != nil {
+		return err
+	}
+	size, err := f.Size()
+	if err != nil {
+		return err
+	}
+	if held > size {
+		if err := f.Reserve(held); err != nil {
+			return errors.Join(err, f.Truncate(size))
+		}
+	}
+	if r.file != nil {
+		r.file.Close()
+	}
+	r.file = f
+	r.bytes.Store(max(size, held))
+	r.overflows.Store(true)
+	return nil
+}
+
 // open takes back the room that the last run held, however little is free beside it.
 // Only trying tells whether it can: the room may have gone to the blocks that are kept for root, which never show as free.
 func (r *reserve) open(wanted int64) {
@@ -59,12 +103,12 @@ func (r *reserve) open(wanted int64) {
 
 func (r *reserve) grow(to int64) {
 	if r.file == nil {
-		f, err := r.dir.Create(reserveName)
+		f, err := r.dir.Create(unnamedReserve)
 		if err != nil {
 			return
 		}
 		r.file = f
-		_ = r.dir.Remove(reserveName) // if the name stays, the next start replaces it
+		_ = r.dir.Remove(unnamedReserve) // if the name stays, the next start replaces it
 	}
 	if r.file.Reserve(to) == nil {
 		r.bytes.Store(to)
@@ -126,6 +170,7 @@ func (r *reserve) adjust(wanted int64) (free, held int64, err error) {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	_ = r.startOverflowing(space.Free) // the next reading tries again
 	before, to := r.bytes.Load(), r.needed()
 	if cushioned := wanted + min(cushionBatches*r.largestBatch.Load(), maxCushion); space.Free+before-cushioned >= cushionLeaves {
 		to = max(to, cushioned)
@@ -138,10 +183,11 @@ func (r *reserve) adjust(wanted int64) (free, held int64, err error) {
 	case before-to >= 4*reserveStep:
 		r.shrink(to)
 	}
-	return space.Free + before - r.bytes.Load(), r.bytes.Load(), nil
+	return space.Free + before - r.bytes.Load(), r.bytes.Load() - r.dir.Used(), nil
 }
 
-// release gives up that much of the reserve, and reports whether there was any.
+// release gives up that much of the reserve, and reports whether there was any. A log that overflows needs this only
+// on a file system where overwriting takes room.
 func (r *reserve) release(bytes int64) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -1,6 +1,7 @@
 package logserver
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"math/rand/v2"
@@ -12,21 +13,22 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/disk"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/core"
 	"github.com/lanternwatch/shardlog/internal/log/logclient"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/log/protocol"
+	"github.com/lanternwatch/shardlog/internal/log/wal"
 	"github.com/lanternwatch/shardlog/internal/rpc"
-	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // keepsReserve makes the reserve take room on a fake disk, which counts only the files that have names.
 type keepsReserve struct{ *disk.Fake }
 
 func (d keepsReserve) Remove(name string) error {
-	if name == reserveName {
+	if name == unnamedReserve {
 		return nil
 	}
 	return d.Fake.Remove(name)
@@ -52,21 +54,29 @@ type lone struct {
 }
 
 func newLone(t *testing.T, hurry bool, machine func() log.Machine) *lone {
+	return startLone(t, nil, Config{Hurry: hurry}, machine)
+}
+
+func beforeFinalize() version.Cluster { return version.V3 }
+
+// startLone fills in the rest of cfg. Without a disk, it formats a new one.
+func startLone(t *testing.T, dir *disk.Fake, cfg Config, machine func() log.Machine) *lone {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
 	t.Cleanup(cancel)
-	l := &lone{t: t, ctx: ctx, dir: keepsReserve{disk.NewFake(rand.New(rand.NewPCG(1, 1)))}}
+	l := &lone{t: t, ctx: ctx, dir: keepsReserve{cmp.Or(dir, disk.NewFake(rand.New(rand.NewPCG(1, 1))))}}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	l.must(err)
 	logger := slog.New(slog.DiscardHandler)
 	credentials := rpc.Config{Cluster: "test", Secret: "the test cluster's secret"}
 	cluster := log.Cluster{Shards: 1, Replicas: 1, Founders: []log.Member{{Name: "a", Addr: listener.Addr().String(), Host: "a"}}}
-	l.must(Format(l.dir, cluster, "a"))
-	l.Server, err = New(Config{
-		Name: "a", Cluster: cluster, RPC: credentials, Listener: listener, Dir: l.dir, Hurry: hurry,
-		Machine: func(logtypes.Shard) log.Machine { return machine() },
-	}, logger, prometheus.NewRegistry())
+	if dir == nil {
+		l.must(Format(l.dir, cluster, "a"))
+	}
+	cfg.Name, cfg.Cluster, cfg.RPC, cfg.Listener, cfg.Dir = "a", cluster, credentials, listener, l.dir
+	cfg.Machine = func(logtypes.Shard) log.Machine { return machine() }
+	l.Server, err = New(cfg, logger, prometheus.NewRegistry())
 	l.must(err)
 	running.Go(func() { _ = l.Run(ctx) })
 	l.await("the node has its reserve, as it does before it serves", func() bool { return l.reserve.wanted.Load() > 0 })
@@ -204,33 +214,26 @@ type keptForRoot struct{ disk.Dir }
 
 func (keptForRoot) Space() (disk.Space, error) { return disk.Space{Capacity: 1 << 30}, nil }
 
+func unnamedOn(t *testing.T, dir disk.Dir) *reserve {
+	overflow, err := wal.OpenOverflow(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return &reserve{dir: overflow, mayOverflow: func() bool { return false }}
+}
+
 // LED7.
 func TestAStartTakesTheReserveBackFromRootsBlocks(t *testing.T) {
 	const wanted = 5 << 20
 	for room, want := range map[int64]int64{2 * wanted: wanted, wanted / 2: 0} {
 		fake := disk.NewFake(rand.New(rand.NewPCG(1, 1)))
 		fake.SetCapacity(room)
-		r := reserve{dir: keptForRoot{keepsReserve{fake}}}
+		r := unnamedOn(t, keptForRoot{keepsReserve{fake}})
 		r.open(wanted)
 		if r.bytes.Load() != want || fake.Used() != want {
 			t.Errorf("with room for %d bytes, the reserve counts %d and takes %d", room, r.bytes.Load(), fake.Used())
 		}
 	}
-}
-
-// A node that is not root gets nothing that it frees until root's blocks are whole again.
-func TestALogIsFreedAfterRootTookItsOwnBlocksToo(t *testing.T) {
-	isolate.ExpectFailure(t, "LED7", isolate.Limits{}, func(t *testing.T) {
-		l := newLone(t, true, newTriagedChain)
-		for _, bytes := range []int{bulk, 2, 2} {
-			l.appendOnce(bytes, nil)
-		}
-		l.dir.SetCapacity(bulk / 2)
-		ctx, cancel := context.WithTimeout(l.ctx, 5*time.Second)
-		defer cancel()
-		l.ctx = ctx
-		l.removeAndBeFreed(ctx)
-	})
 }
 
 // slowToShrink is a file that lets something else happen before it is truncated.
@@ -248,7 +251,7 @@ func (f slowToShrink) Truncate(size int64) error {
 func TestAFrameThatArrivesWhileTheReserveShrinksGetsItsRoom(t *testing.T) {
 	fake := disk.NewFake(rand.New(rand.NewPCG(1, 1)))
 	fake.SetCapacity(40 << 20)
-	r, covered := reserve{dir: keepsReserve{fake}}, make(chan struct{})
+	r, covered := unnamedOn(t, keepsReserve{fake}), make(chan struct{})
 	r.open(20 << 20)
 	r.file = slowToShrink{r.file, func() {
 		r.arriving.Add(10 << 20)
@@ -268,7 +271,7 @@ func TestAFrameThatArrivesWhileTheReserveShrinksGetsItsRoom(t *testing.T) {
 // DSK4.
 func TestAProgramThatKeepsWritingGetsLittleOfTheReserve(t *testing.T) {
 	t.Parallel()
-	l := newLone(t, false, newTriagedChain)
+	l := startLone(t, nil, Config{FolderVersion: beforeFinalize}, newTriagedChain)
 	l.appendOnce(2, nil)
 	for range 40 {
 		l.takeTheLastByte()
@@ -282,7 +285,7 @@ func TestAProgramThatKeepsWritingGetsLittleOfTheReserve(t *testing.T) {
 // DSK4. Another program has taken all that the reserve gave up, and is then stopped and its files removed.
 func TestALogWhoseReserveWasTakenHealsOnceThereIsRoom(t *testing.T) {
 	t.Parallel()
-	l := newLone(t, false, newTriagedChain)
+	l := startLone(t, nil, Config{FolderVersion: beforeFinalize}, newTriagedChain)
 	l.appendOnce(2, nil)
 	for l.takeTheLastByte(); l.reserve.release(reserveStep); {
 		l.takeTheLastByte()

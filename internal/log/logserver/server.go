@@ -20,6 +20,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/disk"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/core"
@@ -52,6 +53,8 @@ type Config struct {
 	Listener net.Listener
 	// Dir holds the write-ahead log and nothing else.
 	Dir disk.Dir
+	// FolderVersion returns the cluster version that a build must speak to start on the folder. Nil means the latest.
+	FolderVersion func() version.Cluster
 	// Machine returns the empty state of a log, logtypes.Control included.
 	Machine func(logtypes.Shard) log.Machine
 	// Clock is the wall clock that stamps records. Nil means time.Now.
@@ -75,6 +78,12 @@ func Format(dir disk.Dir, cluster log.Cluster, name string) error {
 
 // FormatWith is Format for logs that start from a given state.
 func FormatWith(dir disk.Dir, cluster log.Cluster, name string, initial func(logtypes.Shard) log.Initial) error {
+	// Opening clears what an earlier log left in the reserve, which would otherwise pass for a part of the new one.
+	overflow, err := wal.OpenOverflow(dir)
+	if err != nil {
+		return err
+	}
+	defer overflow.Close()
 	return core.FormatWith(core.Config{Name: name, Cluster: cluster, Dir: dir, Tuning: core.DefaultTuning(false)}, initial)
 }
 
@@ -119,10 +128,17 @@ func New(cfg Config, logger *slog.Logger, metrics prometheus.Registerer) (*Serve
 	if cfg.Clock == nil {
 		cfg.Clock = time.Now
 	}
+	if cfg.FolderVersion == nil {
+		cfg.FolderVersion = version.Latest
+	}
+	dir, err := wal.OpenOverflow(cfg.Dir)
+	if err != nil {
+		return nil, fmt.Errorf("open the log: %w", err)
+	}
+	cfg.Dir = dir
 	s := &Server{cfg: cfg, logger: logger, batches: make(chan *wal.Batch, 1), links: map[placement.NodeID]*link{}}
-	s.reserve.dir = cfg.Dir
+	s.reserve.dir, s.reserve.mayOverflow = dir, func() bool { return cfg.FolderVersion() >= version.V4 }
 	s.writeTimer = time.AfterFunc(math.MaxInt64, func() { s.with(func(*core.Node) { s.writeTimerSet = false }) })
-	var err error
 	started := time.Now()
 	s.node, err = core.Open(core.Config{
 		Name: cfg.Name, Cluster: cfg.Cluster, MemberList: cfg.MemberList, Tuning: core.DefaultTuning(cfg.Hurry), Dir: cfg.Dir,
@@ -133,7 +149,7 @@ func New(cfg Config, logger *slog.Logger, metrics prometheus.Registerer) (*Serve
 		Rand:   rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	})
 	if err != nil {
-		return nil, fmt.Errorf("open the log: %w", err)
+		return nil, errors.Join(fmt.Errorf("open the log: %w", err), dir.Close())
 	}
 	return s, s.registerMetrics(metrics)
 }
@@ -146,7 +162,7 @@ func (s *Server) with(input func(*core.Node)) {
 	defer s.mu.Unlock()
 	s.queued.Add(-1)
 	input(s.node)
-	s.reserve.wantedNow.Store(s.node.ReserveWanted())
+	s.reserve.wantedNow.Store(s.reserve.wantedBy(s.node))
 	s.reserve.inFlight.Store(s.node.InFlight())
 	s.inputs++
 	if s.inputs < maxInputsPerFlush && s.queued.Load() > 0 || s.running == nil {
@@ -185,6 +201,7 @@ func (s *Server) withFrame(frame []byte, input func(*core.Node)) {
 // Run serves until ctx ends or the disk fails.
 func (s *Server) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
+	_ = s.reserve.startOverflowing(0) // each reading of the free space tries again
 	s.reserve.open(s.reserveWanted())
 	defer s.reserve.close()
 	s.measureFreeSpace()
@@ -204,7 +221,7 @@ func (s *Server) Run(ctx context.Context) error {
 	s.with(func(*core.Node) { s.running = nil })
 	s.linksWG.Wait()
 	s.background.Wait()
-	return errors.Join(err, s.node.Close())
+	return errors.Join(err, s.node.Close(), s.reserve.dir.Close())
 }
 
 func (s *Server) tick(n *core.Node) {
@@ -243,6 +260,14 @@ func every(ctx context.Context, period time.Duration, do func()) error {
 }
 
 func (s *Server) writeBatches(ctx context.Context) error {
+	var wasFull bool
+	noteFull := func() {
+		if !wasFull {
+			wasFull = true
+			s.measureFreeSpace() // at once, since whatever the node accepts from now on comes out of the reserve
+		}
+	}
+	s.reserve.dir.OnFull = noteFull
 	for {
 		var batch *wal.Batch
 		select {
@@ -252,10 +277,10 @@ func (s *Server) writeBatches(ctx context.Context) error {
 		}
 		start := time.Now()
 		s.reserve.noteBatch(batch.Bytes())
+		wasFull = false
 		err := batch.Write()
-		wasFull := errors.Is(err, disk.ErrFull)
-		if wasFull {
-			s.measureFreeSpace() // at once, since whatever the node accepts from now on comes out of the reserve
+		if errors.Is(err, disk.ErrFull) {
+			noteFull()
 			err = s.write(batch)
 		}
 		if errors.Is(err, disk.ErrFull) {
@@ -293,7 +318,7 @@ func (s *Server) write(batch *wal.Batch) error {
 }
 
 func (s *Server) reserveWanted() (bytes int64) {
-	s.with(func(n *core.Node) { bytes = n.ReserveWanted() })
+	s.with(func(n *core.Node) { bytes = s.reserve.wantedBy(n) })
 	return bytes
 }
 

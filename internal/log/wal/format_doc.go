@@ -27,3 +27,14 @@ package wal
 //   - Another owner, or an unknown kind of record: Not ours to read. The node does not start.
 //
 // Losing the newest file, or the end of it, looks like an old copy of the disk, and is handled like one.
+//
+// # The reserve
+//
+// From cluster version 4 the folder also has the file `RESERVE`, made of pages of 4 KiB. A free page is all zeros. Bytes that
+// find no room in their own file go into pages, which are synced along with that file:
+//
+//	page    "SLR1" | file number u64 | offset in that file u64 | checksum of these u32 | 4,072 bytes of that file
+//
+// A page stands in for its file's bytes from its offset on, up to that file's next page. A file is as long as its own bytes or its
+// last page reach, and reads as zeros where it has neither. So a page that is lost shows as any other damage or lost end does.
+// A page is zeroed once its file's removal is durable, or at the next start, as is one whose header is not intact.

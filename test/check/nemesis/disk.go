@@ -103,7 +103,7 @@ func (n *node) flipBits(rng *rand.Rand, odds, bitsPerFile int) (flipped int) {
 		}
 		if info, err := e.Info(); err == nil && info.Mode().IsRegular() && info.Size() > 0 {
 			paths, sizes[path] = append(paths, path), info.Size()
-			if info.Size() > sizes[largest] {
+			if info.Size() > sizes[largest] && e.Name() != "RESERVE" { // a log node's is mostly free pages
 				largest = path
 			}
 		}
