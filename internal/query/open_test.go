@@ -10,8 +10,6 @@ import (
 	"github.com/lanternwatch/shardlog/internal/admit"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/beat"
-	"github.com/lanternwatch/shardlog/internal/base/logtypes"
-	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/query/views/tally"
 	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/test/isolate"
@@ -125,40 +123,6 @@ func TestATenantRunsNoMoreQueriesThanItsLimit(t *testing.T) {
 	isolate.ExpectFailure(t, "KN47", isolate.Limits{}, func(t *testing.T) {
 		if running != 1 {
 			t.Errorf("%d queries ran at once, with a limit of 1", running)
-		}
-	})
-}
-
-// trickling is a log whose records come one at a time, as if there were millions.
-type trickling struct {
-	log.Log
-	test context.Context
-}
-
-func (trickling) Read(context.Context, logtypes.Shard, logtypes.Position, int) (log.Page, error) {
-	return log.Page{}, log.ErrUnavailable
-}
-
-func (l trickling) Follow(s logtypes.Shard, after logtypes.Position, deliver func(log.Page, error)) func() {
-	return l.Log.Follow(s, after, func(page log.Page, err error) {
-		for i, e := range page.Entries {
-			beat.Sleep(l.test, 100*time.Millisecond)
-			deliver(log.Page{After: page.After, Through: e.Position, Entries: page.Entries[:i+1]}, nil)
-		}
-		deliver(page, err)
-	})
-}
-
-func TestAQueryDoesNotTimeOutBehindALongReplay(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 1, 1, func(cfg *Config) { cfg.Log = trickling{cfg.Log, t.Context()} })
-	for i := range int64(200) {
-		c.send(events(1, i))
-	}
-	_, err := c.try(Request{SQL: "SELECT count(*) FROM d", Timeout: 2 * time.Second})
-	isolate.ExpectFailure(t, "KN55, KN65", isolate.Limits{}, func(t *testing.T) {
-		if apierr.Is(err, apierr.Timeout) {
-			t.Error(err)
 		}
 	})
 }

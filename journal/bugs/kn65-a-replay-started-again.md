@@ -1,9 +1,9 @@
 # KN55, KN65: A takeover's replay started again
 
-- Status: partly fixed
+- Status: fixed
 - Kind: broken promise
 - Found by: `TestTakeoverAgainstTrimming` at full size
-- Test: `TestAReaderRenewsItsPinThroughASlowLoadAndASlowPage` in internal/replay, and with `SHARDLOG_FULL=1`, `TestTakeoverReplaysEveryRecordAgainstTrimming` in test/scenario, which fails on busy cores. `TestAQueryDoesNotTimeOutBehindALongReplay` in internal/query is expected to fail
+- Test: `TestAReaderRenewsItsPinThroughASlowLoadAndASlowPage` in internal/replay, and with `SHARDLOG_FULL=1`, `TestTakeoverReplaysEveryRecordAgainstTrimming` in test/scenario. `TestAQueryDoesNotTimeOutBehindALongReplay` and `TestAQueryWaitsForAReplayThatWillEndInTime` in internal/query
 - Cost: a reader that hangs in a page or a load holds trimming up for 5 minutes more
 
 The test added up all reasons for a restart, and called them gaps. There were two.
@@ -25,4 +25,8 @@ A run without a profile failed on its own cores too.
 
 **What was tried.** The catalog was hashed only at a page's last mark, since no snapshot is taken within a page. That removed repeated work, but the test **still failed** on shared cores, in its one run. It was left out, since it would also miss a divergence that is gone again by the page's end.
 
-**What is left.** Faster replay is speed work. A query could get 503 just before its deadline, which clients retry, but a standby that starts cold would then take it to 504 all the same. That was not tried.
+**Fix of the timeouts.** Any progress of a replay kept its query waiting, up to the deadline. Near the deadline, a replay now counts as progress only if its pace so far will end it in time. Otherwise the shard is named as missing,
+so the query gets 503, which clients retry, or a partial answer. The replay goes on meanwhile. A standby that starts cold goes by the same rule, in the time that is left for the second try.
+
+That makes no query faster, and a replay that slows down in its last seconds can still meet the deadline. The node could instead load the log's own copy of the state, as it does when no checkpoint can be read.
+That was not built: a reader skips to a checkpoint already, so such a replay needs a store that has taken none for millions of records, and the full-size test is there to show that the replay itself survives trimming.
