@@ -43,7 +43,8 @@ func (c *Client) checkBacklog(ctx context.Context, id shard.DatasetID, shards []
 	loads := make([]shard.AskDeleteLoad, len(shards))
 	var unanswered atomic.Int64
 	// While a blob node is away, or given-up blocks are kept, no delete can leave the list.
-	erasureWaits := sync.OnceValue(func() bool { return c.isABlobNodeAway(ctx) || c.hasHadLoss(ctx, id) })
+	blobNodeIsAway := sync.OnceValue(func() bool { return c.isABlobNodeAway(ctx) })
+	erasureWaits := sync.OnceValue(func() bool { return blobNodeIsAway() || c.hasHadLoss(ctx, id) })
 	err := writer.ForEach(shards, func(i int, at logtypes.Shard) error {
 		q := &loads[i]
 		q.Dataset, q.Covers = id, adding.Covers
@@ -71,6 +72,8 @@ func (c *Client) checkBacklog(ctx context.Context, id shard.DatasetID, shards []
 		switch {
 		case tooMany:
 			return backlogged(quota.PendingDeletes, limits)
+		case tooLong && blobNodeIsAway():
+			return backloggedByABlobNode(limits)
 		case tooLong:
 			return backlogged(quota.PendingDeleteBytes, limits)
 		case i < writer.WideShards || q.Unerased.Bytes > fewDeleteBytes:
@@ -109,6 +112,12 @@ func isCrowded(shards, silent int) bool { return shards >= writer.WideShards && 
 func backlogged(limit quota.Limit, limits quota.Limits) error {
 	return apierr.New(apierr.OverLimit, "too many deletes await erasure for the tenant's limit %s of %d. Their erasure has been brought forward: try again soon",
 		limit, limits.Get(limit)).After(backlogRetry)
+}
+
+func backloggedByABlobNode(limits quota.Limits) error {
+	return apierr.New(apierr.OverLimit, "too many deletes await erasure for the tenant's limit %s of %d, and none can finish while a blob node "+
+		"is away: ask the admin to start or remove that node, or to raise the limit",
+		quota.PendingDeleteBytes, limits.Get(quota.PendingDeleteBytes)).After(backlogRetry)
 }
 
 // admitDeleteBesideOthers returns a shard.ErrNoCapacity unless a shard and its log node have room for a delete.

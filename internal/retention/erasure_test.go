@@ -57,6 +57,28 @@ func TestTheTextOfDeletesThatWaitForABlobNodeRefusesNoOthers(t *testing.T) {
 	})
 }
 
+// KN36.
+func TestADeleteThatIsRefusedForAnAbsentBlobNodeIsToldSo(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		s := newOneShard(t, nil)
+		store := &withANodeAway{Store: s.store}
+		s.writer.Blobs = store
+		s.mustSave(10, 0)
+		deletion := dataset.Deletion{Where: "true", Force: true, Limits: quota.Limits{quota.PendingDeleteBytes: 100}}
+		if _, err := dataset.New(s.writer).Delete(t.Context(), s.id, deletion); err != nil {
+			t.Fatal(err)
+		}
+		for _, away := range []bool{false, true} {
+			store.away.Store(away)
+			time.Sleep(time.Minute)
+			_, err := dataset.New(s.writer).Delete(t.Context(), s.id, deletion)
+			if err == nil || strings.Contains(err.Error(), "blob node is away") != away {
+				t.Errorf("away is %v, and got %v", away, err)
+			}
+		}
+	})
+}
+
 func deleteWithABlobNodeAway(t *testing.T, limits quota.Limits) {
 	simtime.Test(t, func(t *testing.T) {
 		s := newOneShard(t, nil)
