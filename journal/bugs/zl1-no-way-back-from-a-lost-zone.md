@@ -2,7 +2,7 @@
 
 - Status: partly fixed
 - Kind: hang
-- Test: `TestManyWhoseTimeIsUpScanAFewAtATime`, `TestAQueryIsWokenOnlyByWhatItWaitsFor` and `TestAQueryWhoseBuildCannotEndInTimeIsRefusedAtOnce` in internal/query/views. [A run of bench/standard](../waiting-for-views.md#runs) reproduces the collapse. `TestAStandbyTakesOverWithoutReadingTheWindow` in internal/query is expected to fail
+- Test: `TestAQueryIsWokenOnlyByWhatItWaitsFor` in internal/query/views, and `TestManyWhoseTimeIsUpScanAFewAtATime` and `TestAQueryWhoseBuildCannotEndInTimeIsRefusedAtOnce` in its `policy`. [A run of bench/standard](../waiting-for-views.md#runs) reproduces the collapse. `TestAStandbyTakesOverWithoutReadingTheWindow` in internal/query is expected to fail
 - Cost: Some queries get 429 that would have been answered after 15 to 25 s. A node that pauses during a long query is passed over up to 2 s later
 
 [On real machines](../runs/zones-on-real-machines.md), runs 3 and 7 lost a zone that the others had no processors to replace. Queries timed out and rules went `unknown`, also after the zone had returned. Nothing was lost or wrong.

@@ -26,7 +26,7 @@ func slidingPlan(now time.Time, width time.Duration) *sql.Plan {
 }
 
 // TC2. Tests on real nodes can only wait for a view. This one says at which run it is earned.
-func TestASlidingWindowEarnsItsViewAtTheDocumentedRun(t *testing.T) {
+func TestASlidingPanelEarnsItsViewAtTheDocumentedRun(t *testing.T) {
 	for name, c := range map[string]struct {
 		load  Moment
 		width time.Duration
