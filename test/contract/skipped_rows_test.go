@@ -137,9 +137,12 @@ func testRulesOverNumbersAsText(t *testing.T, me caller) {
 		})
 	}
 	earlier := time.Now().Add(-30 * time.Minute).Unix()
-	me.send("d", `{"status": 200}`+"\n"+`{"status": "-"}`).ok()
+	me.send("d", `{"status": 200}`).ok()
 	put("errors", sql).ok()
 	await("ok", "")
+	me.send("d", `{"status": "-"}`).ok()
+	await("unknown", "try(")
+	put("allowing", strings.Replace(sql, "status >= 500", "try(status >= 500)", 1)).ok()
 	me.send("d", fmt.Sprintf(`{"time": %d, "status": "503"}`, earlier)).ok()
 	await("unknown", advice)
 	put("other", sql).refusedNaming(advice)
