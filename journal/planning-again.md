@@ -13,7 +13,7 @@ Three wrong answers came from facts that a plan cannot know from its text: a fie
 | Wrap each read of the field in a check | Collations, long integers and the kernels all look at whether an argument is a bare field. Not built. |
 | Plan without, and start again if the reply shows the need | Chosen. The reply already lists each named field's types, from the very snapshots that were scanned. |
 
-None of these was timed. The choice rests on ordinary queries keeping the same plans.
+Only the chosen one was timed. The choice rests on ordinary queries keeping the same plans.
 
 ## How it works
 
@@ -24,6 +24,20 @@ The warning for an object is a term of its own in the filter, which is always tr
 Lookalikes are not hinted, because the answer would then depend on what a node had been asked before. Where every ordered value reaches the answer, the rows themselves are checked, which leaves `ORDER BY t, service` as it was. Otherwise a probe in the filter sees each selected event, and only for a field that has held strings. So `max(duration_ms)` has none.
 
 A later sort key under a `LIMIT` gets no probe. The first key lets the scan skip blocks, so the probe's result would depend on how events are stored.
+
+## What it costs
+
+These are milliseconds over 400,000 events, without cached results: the least and the greatest median of three runs, taken in turn with c1638c7. The four cores were on a busy machine, so only the large differences mean anything. `error` is text in a tenth of the events, and an object in a hundredth.
+
+| Query | c1638c7 | At first | Now |
+| --- | --- | --- | --- |
+| `count(ms), max(ms)` by service, sorted (the same plan) | 1.4 to 3.5 | 1.3 to 5.7 | 3.1 to 7.4 |
+| `count(*)` by service, `ORDER BY service LIMIT 10` | 0.8 to 3.2 | 1.4 to 6.4 | 2.5 to 4.5 |
+| `max(id)` of unique strings | 34 to 69 | 60 to 158 | 104 to 127 |
+| `count(error)` | 0.5 to 1.8, and wrong | 30 to 90 | 8 to 10 |
+| `error = 'e1'` | 0.5 to 1.3, with no warning | 21 to 71 | 5 to 7 |
+
+The last two gained from testing the members' presence by column, in place of `typeof` for each row. A shortcut that passes strings by their first bytes gained nothing that these runs could show, so `max` of a string field still takes about twice as long as before.
 
 ## Two builds at once
 

@@ -16,7 +16,11 @@ func TestAFieldThatIsAnObjectIsSeenOrWarnedOf(t *testing.T) {
 	for range 3 { // A plan is kept from before the first object.
 		c.expect("SELECT count(error) FROM d", "[[1]]")
 	}
-	c.sendEvents(fields{"id": int64(3), "error.code": int64(7), "http.status": int64(500)}, fields{"id": int64(4), "error.cause.text": "x"})
+	wide := fields{"id": int64(4), "error.cause.text": "x"}
+	for i := range 100 {
+		wide[fmt.Sprint("error.a", i)] = true
+	}
+	c.sendEvents(fields{"id": int64(3), "error.code": int64(7), "http.status": int64(500)}, wide)
 	warnsOfObjects := func(a *Answer) bool {
 		return slices.ContainsFunc(a.Warnings, func(w string) bool { return strings.Contains(w, "is an object") }) && sql.RuleRefusal(a.Warnings) != nil
 	}
@@ -24,6 +28,7 @@ func TestAFieldThatIsAnObjectIsSeenOrWarnedOf(t *testing.T) {
 		for text, rows := range map[string]string{
 			"SELECT count(error) FROM d":                                                             "[[3]]",
 			"SELECT count(http), count(error.cause) FROM d":                                          "[[1 1]]",
+			"SELECT count(error) FILTER (WHERE id > 1) FROM d":                                       "[[2]]",
 			"SELECT id FROM d WHERE error IS NULL":                                                   "[[2]]",
 			"SELECT count(*) FROM d WHERE error IS NOT NULL":                                         "[[3]]",
 			"SELECT count(*) FROM d WHERE error IS DISTINCT FROM NULL":                               "[[3]]",
@@ -92,8 +97,9 @@ func TestAWholeRowOfADatasetIsItsEvent(t *testing.T) {
 // BRK2. The lookalike is in a block of its own, which no answer here needs for its rows.
 func TestAFieldWithALookalikeIsOrderedByItsBytes(t *testing.T) {
 	c := newCluster(t, 2, 1)
-	c.sendEvents(fields{"s": "2026-03-21T10:00:00+09:00", "a": "[9]"}, fields{"s": "2026-03-21T05:00:00Z", "a": "[10]"})
+	c.sendEvents(fields{"s": "2026-03-21T10:00:00+09:00", "a": "[9]"}, fields{"s": "2026-03-21T05:00:00Z", "a": "[10]", "rare": "x"})
 	answers := map[string][2]string{
+		"SELECT count(*), max(rare) FROM d":                           {"[[2 x]]", "[[3 x]]"},
 		"SELECT max(s), max(a) FROM d":                                {"[[2026-03-21T05:00:00Z [10]]]", "[[2026-03-21T10:00:00+09:00 [9]]]"},
 		"SELECT s FROM d ORDER BY s DESC LIMIT 1":                     {"[[2026-03-21T05:00:00Z]]", "[[2026-03-21T10:00:00+09:00]]"},
 		"SELECT a FROM d GROUP BY a ORDER BY a":                       {"[[[9]] [[10]]]", "[[[10]] [[5 up] [[9]]]"},

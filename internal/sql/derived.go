@@ -56,6 +56,19 @@ func (d Derived) String() string {
 // IsField reports whether e reads a field of the event, other than its time.
 func (e *Expr) IsField() bool { return e.Op == OpSlot && e.Source == nil && !e.IsTime() }
 
+// ShowsPresence reports whether e is NULL just where an event has nothing in any of e's slots. That holds for
+// a field, for its DerivedHasMembers, and for typeof over those two.
+func (e *Expr) ShowsPresence() bool {
+	if e.Op == OpSlot {
+		return true
+	}
+	if !e.IsCall("derived") && !(e.IsCall("typeof") && e.Args[0].Op == OpSlot) {
+		return false
+	}
+	derived, _ := DerivedOf(e.Args[len(e.Args)-1].Name)
+	return derived.Kind == DerivedHasMembers
+}
+
 // Member is a field of one event, named without the prefix of the object that it was flattened from.
 type Member struct {
 	Name  string

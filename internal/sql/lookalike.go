@@ -13,9 +13,12 @@ import (
 
 // IsLookalike reports whether v is such text.
 func IsLookalike(v value.Value) bool {
-	s := v.Str()
-	beginsWithYear := len(s) > 4 && s[4] == '-' && strings.Trim(s[:4], "0123456789") == ""
-	return v.Kind() == value.KindString && (beginsWithYear || strings.HasPrefix(s, "[")) && ContentOf(v) == PlainText
+	return v.Kind() == value.KindString && BeginsLikeContent(v.Str()) && ContentOf(v) == PlainText
+}
+
+// BeginsLikeContent reports whether s begins as a time or an array does.
+func BeginsLikeContent(s string) bool {
+	return strings.HasPrefix(s, "[") || len(s) > 4 && s[4] == '-' && strings.Trim(s[:4], "0123456789") == ""
 }
 
 // OrderOfPair orders two values as a field that had only those would be ordered.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/lanternwatch/shardlog/internal/base/value"
+	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/sql"
 )
 
@@ -63,8 +64,8 @@ func compile(e *sql.Expr, want bool) Predicate {
 		}
 		return j
 	case sql.OpIsNull:
-		if e.Args[0].Op == sql.OpSlot {
-			return &presence{slot: e.Args[0].Slots, want: !want}
+		if e.Args[0].ShowsPresence() {
+			return &presence{slots: e.Args[0].Slots, want: !want}
 		}
 	}
 	general := evaluated{expr: e, want: want, memo: NewMemo(e), quiet: !canWarn(e), shortcut: shortcutFor(e, want)}
@@ -94,6 +95,17 @@ func canWarn(e *sql.Expr) bool {
 
 // manyBuffers is more than an ordinary filter takes.
 const manyBuffers = 32
+
+// keepOnly frees the buffers that were taken since there were so many, but for one with rows, once they are many.
+// Otherwise a thousand terms would hold several each.
+func (s *Scanner) keepOnly(rows Selection, taken int) Selection {
+	if s.Taken <= max(manyBuffers, taken+1) {
+		return rows
+	}
+	s.Taken = taken
+	kept := s.Buffer()
+	return kept[:copy(kept[:], rows)]
+}
 
 // junction passes the rows that pass all of its terms, or any.
 type junction struct {
@@ -135,11 +147,7 @@ func (j *junction) Keep(s *Scanner, rows Selection) Selection {
 		} else {
 			open = passed
 		}
-		if s.Taken > max(manyBuffers, taken+1) { // Keep one, or a thousand terms would hold several each.
-			s.Taken = taken
-			kept := s.Buffer()
-			open = kept[:copy(kept[:], open)]
-		}
+		open = s.keepOnly(open, taken)
 		// One term may go through all the text of the block.
 		if !s.Meter.Spend(len(rows) + int(s.Header.TextBytes)/(1+s.Header.Rows/ChunkRows)) {
 			s.Err = cmp.Or(s.Err, s.Meter.Err())
@@ -161,34 +169,53 @@ func (f fixed) Bind(*Scanner) Outlook { return decided(bool(f)) }
 
 func (f fixed) Keep(_ *Scanner, rows Selection) Selection { return rows[:len(rows)*OneIf(bool(f))] }
 
-// presence passes the rows that have a field, or those that lack it.
+// presence passes the rows that have a value in any of some slots, or those that have none.
+// The slots are those of a field, of its object's members, or both.
 type presence struct {
-	slot []int
-	want bool
+	slots []int
+	want  bool
+	parts []*block.Column // scratch
 }
 
 func (p *presence) Bind(s *Scanner) Outlook {
-	f, values := s.field(p.slot[0]), 0
-	for i := f.first; i < f.end; i++ {
-		values += s.Header.Info(i).Count
+	values, hasMembers := 0, false
+	for _, slot := range p.slots {
+		f := s.field(slot)
+		hasMembers = hasMembers || f.derived != nil
+		for i := f.first; i < f.end; i++ {
+			values += s.Header.Info(i).Count
+		}
 	}
-	if values == 0 || values == s.Header.Rows {
+	if values == 0 && !hasMembers || values == s.Header.Rows {
 		return decided(values > 0 == p.want)
 	}
 	return Outlook{quiet: true}
 }
 
 func (p *presence) Keep(s *Scanner, rows Selection) Selection {
-	if !s.Load(p.slot) {
+	if !s.Load(p.slots) {
 		return nil
 	}
-	parts := s.Fields[p.slot[0]].Parts()
+	parts := p.parts[:0]
+	for _, slot := range p.slots {
+		if f := &s.Fields[slot]; f.derived != nil {
+			parts = append(parts, f.derived.columns...)
+		} else {
+			parts = append(parts, f.Parts()...)
+		}
+	}
+	p.parts = parts
+	defer clear(parts) // The predicate outlives the block.
 	if len(parts) == 1 && p.want {
 		return s.Locate(parts[0], rows).Rows
 	}
-	lacking := rows
+	lacking, taken := rows, s.Taken
 	for _, c := range parts {
 		lacking = s.Without(lacking, s.Locate(c, lacking).Rows)
+		lacking = s.keepOnly(lacking, taken)
+		if len(lacking) == 0 {
+			break
+		}
 	}
 	if p.want {
 		return s.Without(rows, lacking)

@@ -27,10 +27,24 @@ func shortcutFor(e *sql.Expr, want bool) shortcut {
 	if test, ok := e.TextTest(); ok {
 		return byTest(test, want)
 	}
+	if e.Fn == sql.LookalikeProbe && want {
+		return byBeginning
+	}
 	if e.Op == sql.OpIn {
 		return byList(e.Args[1:], want)
 	}
 	return nil
+}
+
+// byBeginning passes the strings that can't be lookalikes, and leaves the others to the probe.
+func byBeginning(s *Scanner, l Located, passes *PerRow, open Selection) Selection {
+	for i, code := range s.CodesOf(l)[:len(l.Rows)] {
+		passes[l.Rows[i]%ChunkRows] = 1
+		if sql.BeginsLikeContent(l.Column.Dict.At(int(code))) {
+			open = append(open, l.Rows[i])
+		}
+	}
+	return open
 }
 
 func byTest(test sql.TextTest, want bool) shortcut {
@@ -111,8 +125,9 @@ func (p *evaluated) takeShortcut(s *Scanner, rows Selection, passes *PerRow) Sel
 	if len(parts) != 1 || parts[0].Kind != block.String {
 		return rows
 	}
+	ifAbsent := uint32(OneIf(p.expr.Fn == sql.LookalikeProbe)) // The other tests are NULL for a row without the field.
 	for _, r := range rows {
-		passes[r%ChunkRows] = 0 // These tests are NULL for a row without the field.
+		passes[r%ChunkRows] = ifAbsent
 	}
 	l := s.Locate(parts[0], rows)
 	if len(l.Rows) == 0 {

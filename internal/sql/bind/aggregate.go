@@ -140,8 +140,12 @@ func (b *builder) plainAggregate(form aggregateForm, c aggregateCall) *sql.Expr 
 		return b.firstInOrder(c, []orderKey{{arg, sql.SortNoNulls | sql.SortDescending}})
 	case form.fn == sql.AggCount && distinct:
 		return b.Aggregated(sql.AggCountDistinct, arg, c.filter)
-	case form.fn == sql.AggCount:
-		arg = b.orObject(arg)
+	case form.fn == sql.AggCount && b.seesObjects(arg): // A scan tests for presence far faster than it computes typeof.
+		present := b.not(b.isNull(b.orObject(arg)))
+		if c.filter != nil {
+			present = b.logic(sql.OpAnd, c.filter, present)
+		}
+		return b.Aggregated(sql.AggCount, b.constant(value.Int(1)), present)
 	case form.fn == sql.AggPercentileCont:
 		return b.aggregateNode(&sql.Agg{Func: form.fn, Arg: b.Coerce(arg, tNumber, c.name), Fraction: 0.5, Filter: c.filter})
 	case form.arg == tBool:
