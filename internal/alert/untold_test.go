@@ -85,7 +85,9 @@ func TestTimeInWhichNothingRanGivesNoChangeUp(t *testing.T) {
 		r.answer("a")
 		r.stop()
 		time.Sleep(2 * giveUpAfter)
+		r.mu.Lock()
 		r.stopped = false
+		r.mu.Unlock()
 		r.restart()
 		time.Sleep(time.Minute)
 		r.audience.beforePagerDuty(nil)
