@@ -18,7 +18,7 @@ The package can't be used as it is, for three reasons.
 
 - **What worked must give the same text.** Go reads `$labels.http.route` as a field of a field, and prints 1234567 as `1.234567e+06`. Giving `$value` a type that prints well fails, since `humanize` takes only plain numbers. So the parse tree is rewritten to look such names up, and each action's result is printed by a function that knows the values' digits. Replacing `{{ $value }}` in the text would be wrong inside `range $name, $value := …`.
 - **A value may be missing.** It is NaN to functions. A test showed that Go's `gt` is true of NaN, so an action or a condition that mentions a missing value is skipped.
-- **Prometheus trusts its rule files, and we have tenants.** `range 1000000000000`, a string that doubles in a loop, `printf "%999999f"` and `reReplaceAll` can each take a node down. Every command and turn of a loop is charged to a budget. It is not a timeout, since every node must give a change the same text.
+- **Prometheus trusts its rule files, and we have tenants.** `range 1000000000000`, a string that doubles in a loop, `printf "%999999f"` and `reReplaceAll` can each take a node down. Every command and turn of a loop is charged to a budget, which the templates of one message share. It is not a timeout, since every node must give a change the same text.
 
 A `PUT` runs the template once with every branch of each `if` taken, since a parse finds neither a wrong type nor a wrong number of arguments.
 

@@ -17,8 +17,9 @@ import (
 // checkTemplates refuses a label or an annotation that can't work.
 func (d *Definition) checkTemplates() error {
 	for kind, texts := range d.texts {
+		budget := new(template.Budget)
 		for _, name := range slices.Sorted(maps.Keys(texts)) {
-			if err := template.Check(texts[name]); err != nil {
+			if err := template.Check(texts[name], budget); err != nil {
 				return apierr.New(apierr.BadRequest, "the template of the %s %q can't work: %v", kind, name, err)
 			}
 		}
@@ -61,9 +62,9 @@ func newRuleLabels(written map[string]string, expands bool) (own ruleLabels) {
 // addTo adds them to a row's labels, and they win. As in Prometheus, templates see only the row, and an empty result is no label.
 func (own ruleLabels) addTo(labels map[string]string, values string, now logtypes.Time) (err error) {
 	if len(own.templates) > 0 {
-		data := notify.TemplateData(encodeObject(labels), values, now)
+		data, budget := notify.TemplateData(encodeObject(labels), values, now), new(template.Budget)
 		for _, name := range slices.Sorted(maps.Keys(own.templates)) {
-			text, failure := own.templates[name].Expand(data, new(template.MaxQuotedBytes))
+			text, failure := own.templates[name].Expand(data, budget)
 			if failure != nil && err == nil {
 				// The reason is recorded, and erasure does not reach it, so it can't have the cause, which may quote a label.
 				err = fmt.Errorf("the template of the label %q fails on a row of the answer: check that its functions suit every label and value", name)

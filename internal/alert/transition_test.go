@@ -48,7 +48,7 @@ func TestTheFirstValueDoesNotMoveWhenItIsNull(t *testing.T) {
 			t.Fatal(err)
 		}
 		a := alerts[len(alerts)-1]
-		got := template.Fill("{{ $value }}", notify.TemplateData(a.Labels, a.Values, 0), new(100))
+		got := template.Fill("{{ $value }}", notify.TemplateData(a.Labels, a.Values, 0), new(template.Budget))
 		if shown := encode(newReport(&rules.Rule{Alerts: alerts}, nil, "").Alerts); got != test.want || strings.Contains(string(shown), "null") {
 			t.Errorf("%s, %v: $value is %q, want %q, and clients see %s", test.columns, test.rows, got, test.want, shown)
 		}
@@ -102,5 +102,15 @@ func TestAWindowAsLongAsTheRetentionIsAskedAgainIfItsStartJustExpired(t *testing
 	answer.Warnings = answer.ExpiryWarnings()
 	if err := justExpired(answer); checkWindows(answer) != nil || err == nil || isLasting(err) {
 		t.Errorf("its PUT gets %v, and its evaluation %v", checkWindows(answer), err)
+	}
+}
+
+func TestARulesTemplatesShareOneBudget(t *testing.T) {
+	d := Definition{Annotations: map[string]string{}}
+	for i := range 10 {
+		d.Annotations[strings.Repeat("a", i+1)] = "{{ range 1000 }}{{ end }}"
+		if err := d.checkTemplates(); i == 0 && err != nil || i == 9 && err == nil {
+			t.Errorf("%d annotations get %v", i+1, err)
+		}
 	}
 }

@@ -65,27 +65,27 @@ func (m Message) annotations() (annotations map[string]string) {
 	if !template.HasActions(written) {
 		return annotations
 	}
-	data, room := TemplateData(m.change.Labels, m.change.Values, m.set.Now), template.MaxQuotedBytes
+	data, budget := TemplateData(m.change.Labels, m.change.Values, m.set.Now), new(template.Budget)
 	for _, name := range slices.Sorted(maps.Keys(annotations)) {
 		if written == m.set.Annotations {
-			annotations[name] = template.Fill(annotations[name], data, &room)
+			annotations[name] = template.Fill(annotations[name], data, budget)
 		} else {
-			annotations[name] = expand(annotations[name], data, &room)
+			annotations[name] = expand(annotations[name], data, budget)
 		}
 	}
 	return annotations
 }
 
 // expand falls back on a template's placeholders if it fails, since the alert must be sent anyway.
-func expand(text string, data template.Data, room *int) string {
+func expand(text string, data template.Data, budget *template.Budget) string {
 	const maxErrorBytes = 200
 	t, err := template.Parse(text)
 	if err != nil { // only an earlier release can have taken it
-		return template.Fill(text, data, room)
+		return template.Fill(text, data, budget)
 	}
-	expanded, err := t.Expand(data, room)
+	expanded, err := t.Expand(data, budget)
 	if err != nil {
-		return template.Fill(text, data, room) + " (template error: " + template.Clip(err.Error(), maxErrorBytes) + ")"
+		return template.Fill(text, data, budget) + " (template error: " + template.Clip(err.Error(), maxErrorBytes) + ")"
 	}
 	return expanded
 }

@@ -33,7 +33,7 @@ type Template struct {
 func Parse(text string) (*Template, error) { return new(rewriter).compile(text) }
 
 // Check returns an error if a template can't work. It runs every branch, on an alert that has all the labels and values that it names.
-func Check(text string) error {
+func Check(text string, budget *Budget) error {
 	w := rewriter{runsAllBranches: true}
 	t, err := w.compile(text)
 	if err != nil || t.rewritten == "" {
@@ -43,7 +43,7 @@ func Check(text string) error {
 	for _, name := range w.names { // "0" passes for a number and for a duration
 		sample.Labels, sample.Values = append(sample.Labels, Pair{name, "0"}), append(sample.Values, Pair{name, "1"})
 	}
-	expanded, err := t.Expand(sample, new(MaxQuotedBytes))
+	expanded, err := t.Expand(sample, budget)
 	if err == nil && strings.Count(expanded, "%!") > strings.Count(text, "%!") {
 		return fmt.Errorf("a format of printf does not fit its arguments, and gives %.200q: values are floats, and labels are strings", expanded)
 	}

@@ -16,21 +16,24 @@ import (
 )
 
 const (
-	// budget bounds the work of one expansion. Its unit is about a byte that is made or searched.
-	budget = 4 << 20
+	// maxWork bounds the work under one Budget, to a few milliseconds. Its unit is about a byte that is made or searched.
+	maxWork = 4 << 20
 	// stepCost is charged for each command and each turn of a loop.
-	stepCost        = 256
+	stepCost        = 1 << 10
 	maxPatternBytes = 512
 )
 
 var errTooMuchWork = errors.New("the template does too much work")
 
-// Expand runs the template. What it adds to the length of its text is taken from room.
-func (t *Template) Expand(data Data, room *int) (string, error) {
+// Expand runs the template.
+func (t *Template) Expand(data Data, budget *Budget) (string, error) {
 	if t.rewritten == "" {
-		return Fill(t.text, data, room), nil
+		return Fill(t.text, data, budget), nil
 	}
-	x := &expansion{Data: data}
+	x := &expansion{data, budget}
+	if err := x.spend(len(t.rewritten)); err != nil {
+		return "", err
+	}
 	now := model.Time(data.Now.UnixMilli())
 	expander := prometheus.NewTemplateExpander(context.Background(), t.rewritten, "text", x.dot(), now, nil, nil, nil)
 	expander.Funcs(map[string]any{
@@ -43,9 +46,7 @@ func (t *Template) Expand(data Data, room *int) (string, error) {
 	if err != nil {
 		return "", plain(err)
 	}
-	expanded = Clip(strings.ToValidUTF8(expanded, "\uFFFD"), len(t.text)+*room)
-	*room -= max(0, len(expanded)-len(t.text))
-	return expanded, nil
+	return budget.quote(strings.ToValidUTF8(expanded, "\uFFFD"), len(t.text)), nil
 }
 
 // whereabouts matches what Go's and Prometheus's errors say before the cause. It is about the rewritten text.
@@ -57,7 +58,7 @@ func plain(err error) error { return errors.New(whereabouts.ReplaceAllString(err
 // expansion is one run of a template.
 type expansion struct {
 	Data
-	spent int
+	budget *Budget
 }
 
 // dot is as in Prometheus, with Values.
@@ -102,8 +103,8 @@ func present(values ...any) bool {
 }
 
 func (x *expansion) spend(cost int) error {
-	x.spent += stepCost + cost
-	if x.spent > budget {
+	x.budget.work += stepCost + cost
+	if x.budget.work > maxWork {
 		return errTooMuchWork
 	}
 	return nil

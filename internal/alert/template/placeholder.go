@@ -12,6 +12,16 @@ import (
 // MaxQuotedBytes bounds what the templates of one message bring in, since a label may be far larger than its name.
 const MaxQuotedBytes = 32 << 10
 
+// Budget is what the templates of one message, or the labels of one row, have used between them. The zero value is ready.
+type Budget struct{ quoted, work int }
+
+// quote clips what is brought in, of a text of which some bytes are the template's own.
+func (b *Budget) quote(text string, own int) string {
+	text = Clip(text, own+MaxQuotedBytes-b.quoted)
+	b.quoted += max(0, len(text)-own)
+	return text
+}
+
 // A Pair is a label, or a value as JSON writes it.
 type Pair struct{ Name, Text string }
 
@@ -42,8 +52,8 @@ func HasOnlyPlaceholders(text string) bool {
 	return !HasActions(placeholder.ReplaceAllString(text, " "))
 }
 
-// Fill replaces a text's placeholders, and leaves the rest as it is. What they bring in is taken from room.
-func Fill(text string, data Data, room *int) string {
+// Fill replaces a text's placeholders, and leaves the rest as it is.
+func Fill(text string, data Data, budget *Budget) string {
 	return placeholder.ReplaceAllStringFunc(text, func(found string) (quoted string) {
 		switch parts := placeholder.FindStringSubmatch(found); {
 		case parts[1] == "labels":
@@ -53,9 +63,7 @@ func Fill(text string, data Data, room *int) string {
 		case len(data.Values) > 0:
 			quoted = data.Values[0].Text
 		}
-		quoted = Clip(quoted, *room)
-		*room -= len(quoted)
-		return quoted
+		return budget.quote(quoted, 0)
 	})
 }
 

@@ -14,14 +14,14 @@ var alert = Data{
 
 func expand(t *testing.T, text string, data Data) string {
 	t.Helper()
-	if err := Check(text); err != nil {
+	if err := Check(text, new(Budget)); err != nil {
 		t.Fatalf("%s is refused: %v", text, err)
 	}
 	parsed, err := Parse(text)
 	if err != nil {
 		t.Fatal(err)
 	}
-	expanded, err := parsed.Expand(data, new(MaxQuotedBytes))
+	expanded, err := parsed.Expand(data, new(Budget))
 	if err != nil {
 		t.Errorf("%s fails: %v", text, err)
 	}
@@ -94,7 +94,7 @@ func TestTemplatesThatCannotWorkAreRefused(t *testing.T) {
 		`{{ printf "%999999f" 1.0 }}`:                                                   "too much work",
 		`{{ $x := printf "%999s" "" }}{{ reReplaceAll "" $x (reReplaceAll "" $x $x) }}`: "too much work",
 	} {
-		if err := Check(text); err == nil || !strings.Contains(err.Error(), want) || strings.Contains(err.Error(), "_charge") {
+		if err := Check(text, new(Budget)); err == nil || !strings.Contains(err.Error(), want) || strings.Contains(err.Error(), "_charge") {
 			t.Errorf("%s gets %v, want %q", text, err, want)
 		}
 	}
