@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -32,6 +33,7 @@ type Cluster struct {
 	// Hosts is set if Start has run the cluster as several hosts.
 	Hosts *Hosts `json:"-"`
 
+	dir string // has all of its files, if Start has run it
 	tls *tls.Config
 }
 
@@ -129,6 +131,27 @@ type Options struct {
 
 const startWithin, stopWithin = 5 * time.Minute, 20 * time.Second
 
+// StartIn is Start in a folder that it makes. If o.Dir is empty, that is a temporary one, which stop removes.
+func StartIn(ctx context.Context, o Options) (c *Cluster, stop func(), err error) {
+	remove := func() {}
+	if o.Dir != "" {
+		err = os.MkdirAll(o.Dir, 0o700)
+	} else {
+		o.Dir, err = os.MkdirTemp("", "shardlog-bench-")
+		remove = func() { os.RemoveAll(o.Dir) }
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	log.Printf("starting a cluster in %s", o.Dir)
+	c, down, err := Start(ctx, o)
+	if err != nil {
+		remove()
+		return nil, nil, err
+	}
+	return c, func() { down(); remove() }, nil
+}
+
 // Start runs a cluster and waits until it serves. Stop ends it, and leaves Dir.
 func Start(ctx context.Context, o Options) (c *Cluster, stop func(), err error) {
 	if o.Binary == "" {
@@ -138,9 +161,18 @@ func Start(ctx context.Context, o Options) (c *Cluster, stop func(), err error) 
 			return nil, nil, fmt.Errorf("building shardlog (outside the repository, name a binary): %w\n%s", err, out)
 		}
 	}
+	start := startUp
 	if o.Hosts > 0 {
-		return startHosts(ctx, o)
+		start = startHosts
 	}
+	c, stop, err = start(ctx, o)
+	if err == nil {
+		c.dir = o.Dir
+	}
+	return c, stop, err
+}
+
+func startUp(ctx context.Context, o Options) (c *Cluster, stop func(), err error) {
 	data := filepath.Join(o.Dir, "cluster")
 	path := filepath.Join(data, "cluster.json")
 	if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {

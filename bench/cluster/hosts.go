@@ -257,12 +257,6 @@ func (h *Hosts) process(node string) (*os.Process, error) {
 	return nil, fmt.Errorf("%s does not run", node)
 }
 
-// Uncache drops the hosts' files from the page cache, as a power cut would.
-func (h *Hosts) Uncache(ctx context.Context) error {
-	return exec.CommandContext(ctx, "find", h.options.Dir, "-type", "f", "-size", "+64k",
-		"-exec", "dd", "if={}", "iflag=nocache", "count=0", "status=none", ";").Run()
-}
-
 // Join adds a host, and returns its nodes once `status` succeeds with them.
 func (h *Hosts) Join(ctx context.Context, flags ...string) ([]Node, error) {
 	h.mu.Lock()

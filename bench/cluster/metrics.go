@@ -23,6 +23,14 @@ type Usage struct {
 	Sums map[string]float64 `json:"sums"`
 }
 
+// CPUSeconds is the sum over all roles.
+func (u Usage) CPUSeconds() (total float64) {
+	for _, role := range u.Roles {
+		total += role.CPUSeconds
+	}
+	return total
+}
+
 // RoleUsage is what the nodes of one role use.
 type RoleUsage struct {
 	CPUSeconds    float64 `json:"cpu_seconds"` // so far, with earlier processes of the same nodes

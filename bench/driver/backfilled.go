@@ -72,26 +72,36 @@ func (d *driver) adoptBackfilled(ctx context.Context) (save func() error, err er
 		return nil, err
 	}
 	history := record.History
-	t := d.addTenant(history.Tenant(), d.Retention[1])
-	d.result.Slices, d.result.Tenants = []int{d.Slice}, 1
-
-	rows, lastSeq := record.Replay(t.Tenant, &t.ledger)
-	t.nextSeq.Store(lastSeq)
+	t, rows, err := d.adopt(ctx, record)
+	if err != nil {
+		return nil, err
+	}
+	d.result.Slices = []int{d.Slice}
 
 	kept := min(history.Span(), t.ledger.Retention)
 	t.historyRows = int64(float64(rows) * kept.Seconds() / history.Span().Seconds())
 	d.result.HistoryRows, d.HistorySpan = t.historyRows, kept
 	d.historyEnd, d.denseEnd = history.End, history.End
 
-	ctx, cancel := context.WithTimeout(ctx, time.Minute)
-	defer cancel()
-	t.token, err = d.client.NewTenant(ctx, t.Name)
-	if err != nil {
-		return nil, err
-	}
 	return func() error {
 		writes, deletes := t.ledger.Sent()
 		record.Writes, record.Deletes = writes[history.LastSeq():], deletes
 		return record.Save(d.Backfilled)
-	}, d.configure(ctx, t)
+	}, nil
+}
+
+// adopt adds a record's tenant to the run, and returns the rows of its history.
+func (d *driver) adopt(ctx context.Context, record *Backfill) (t *tenant, rows int64, err error) {
+	t = d.addTenant(record.History.Tenant(), d.Retention[1])
+	d.result.Tenants++
+	rows, lastSeq := record.Replay(t.Tenant, &t.ledger)
+	t.nextSeq.Store(lastSeq)
+
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	t.token, err = d.client.NewTenant(ctx, t.Name)
+	if err != nil {
+		return nil, 0, err
+	}
+	return t, rows, d.configure(ctx, t)
 }

@@ -80,7 +80,11 @@ func (d *driver) keep(t *tenant, class report.Class, due time.Time, read *oracle
 	if second >= 0 && !disturbed {
 		d.result.AddSlow(class, slow)
 	}
-	d.sample.offer(stratum{class, read.Query.Kind, disturbed}, keptRead{t, read})
+	in := d.sample
+	if t.long != nil {
+		in = d.longSample
+	}
+	in.offer(stratum{class, read.Query.Kind, disturbed}, keptRead{t, read})
 }
 
 // check runs after the load, so that its CPU time disturbs no measurement.
@@ -94,7 +98,7 @@ func (d *driver) check(ctx context.Context) {
 	for _, err := range oracle.CheckPositions(ledgers...) {
 		d.wrong(err)
 	}
-	d.checkRows(ctx, final)
+	d.checkRows(ctx, append(final, d.longAnswers()...))
 	ctx, cancel := context.WithTimeout(ctx, d.CheckFor)
 	defer cancel()
 	d.checkRows(ctx, d.sample.interleaved())
@@ -108,16 +112,13 @@ func (d *driver) finalReads(ctx context.Context) (final []keptRead) {
 	_ = d.each(ctx, max(4, len(d.tenants)/50), func(ctx context.Context, t *tenant) error {
 		queries := []workload.Query{workload.Total()}
 		timeout := checkTimeout
-		if d.Backfilled != "" {
+		if d.Backfilled != "" || t.long != nil {
 			timeout = hugeTimeout
 		} else if t == d.tenants[len(d.tenants)/2] {
 			queries = append(queries, t.Audit()...)
 		}
 		for _, q := range queries {
-			read, err := d.ask(ctx, t, q, timeout, "")
-			for try := 0; err != nil && try < 10 && cluster.Sleep(ctx.Done(), time.Now().Add(time.Second)); try++ {
-				read, err = d.ask(ctx, t, q, timeout, "")
-			}
+			read, err := d.askPatiently(ctx, t, q, timeout)
 			if err != nil {
 				d.recordError("final check", err)
 				return nil // the verdict will show that a total is missing
@@ -132,6 +133,15 @@ func (d *driver) finalReads(ctx context.Context) (final []keptRead) {
 		return nil
 	})
 	return final
+}
+
+// askPatiently is for queries outside the load, where a refusal is no miss.
+func (d *driver) askPatiently(ctx context.Context, t *tenant, q workload.Query, timeout time.Duration) (*oracle.Read, error) {
+	read, err := d.ask(ctx, t, q, timeout, "")
+	for try := 0; err != nil && try < 10 && cluster.Sleep(ctx.Done(), time.Now().Add(time.Second)); try++ {
+		read, err = d.ask(ctx, t, q, timeout, "")
+	}
+	return read, err
 }
 
 func (d *driver) checkRows(ctx context.Context, reads []keptRead) {

@@ -55,7 +55,7 @@ func (d *driver) disturb(ctx context.Context, n int, x report.Disturbance) {
 		d.Logf("%s", text)
 		d.update(func(r *report.Result) { r.Notes = append(r.Notes, text) })
 	}
-	if d.Slice == 0 && (x.Kind == report.Kill || x.Kind == report.Pause) {
+	if d.Slice == 0 && x.Signals() {
 		target, all := x.Nodes()
 		nodes := d.client.Cluster.Find(target)
 		if !all {
@@ -66,7 +66,12 @@ func (d *driver) disturb(ctx context.Context, n int, x report.Disturbance) {
 			note("on %s", node.Name)
 			signals.Go(func() error { return d.signal(ctx, x, node.Name) })
 		}
-		if err := signals.Wait(); err != nil {
+		err := signals.Wait()
+		if err == nil && x.Kind == report.KillCold {
+			err = d.client.Cluster.Uncache(ctx)
+			note("the files were out of the page cache after %v", time.Since(d.at(x.At)).Round(100*time.Millisecond))
+		}
+		if err != nil {
 			note("FAILED: %v", err)
 			d.update(func(r *report.Result) { r.Skipped = append(r.Skipped, x) })
 		}
@@ -111,7 +116,7 @@ func (d *driver) signal(ctx context.Context, x report.Disturbance, node string) 
 	if err != nil {
 		return err
 	}
-	if x.Kind == report.Kill {
+	if x.Kind != report.Pause {
 		return process.Kill()
 	}
 	if err := process.Signal(syscall.SIGSTOP); err != nil {
@@ -143,7 +148,7 @@ func (d *driver) look(ctx context.Context, t *tenant, board workload.Dashboard, 
 	slots := make(chan struct{}, maxInFlight)
 	for due := from.Add(board.Phase); due.Before(until) && d.await(ctx, due); due = due.Add(board.Period) {
 		for _, panel := range board.Panels {
-			d.begin(t, slots, report.CrowdPanel, due, d.query(ctx, t, report.CrowdPanel, due, panel.At(due), panel.Range))
+			d.begin(t, slots, due, d.query(ctx, t, report.CrowdPanel, due, panel.At(due), panel.Range), report.CrowdPanel)
 		}
 	}
 }

@@ -38,6 +38,8 @@ type Config struct {
 	FillCores string
 	// Backfilled, if set, is the file of a Backfill, whose tenant is run in place of the plan's.
 	Backfilled string
+	// Weeks, if set, adds tenants with long histories to the plan's.
+	Weeks *Weeks
 	// WebhookAddr is where the real rules' webhook listens.
 	WebhookAddr string
 
@@ -67,6 +69,8 @@ type tenant struct {
 	ledger           oracle.Ledger
 	nextSeq          atomic.Uint32
 	historyRows      int64
+	filledUntil      time.Time         // by the history that comes before the run
+	long             *workload.History // if it is one of Config.Weeks
 	changes          changes
 	batches, queries chan struct{} // a slot for each request in flight
 }
@@ -85,13 +89,15 @@ type driver struct {
 
 	mu     sync.Mutex
 	result *report.Result
-	sample *sample
+	// The tenants with long histories have a sample of their own, since their answers take far longer to check.
+	sample, longSample *sample
 }
 
 // Run creates the tenants, fills in their history, runs the load, and checks it.
 // Missed limits and wrong answers are in the result, not in the error.
 func Run(ctx context.Context, c *cluster.Cluster, cfg Config) (*report.Result, error) {
-	d := &driver{Config: cfg, client: cluster.NewClient(c), result: report.NewResult(cfg.Plan), sample: newSample(cfg.SamplePerKind)}
+	d := &driver{Config: cfg, client: cluster.NewClient(c), result: report.NewResult(cfg.Plan)}
+	d.sample, d.longSample = newSample(cfg.SamplePerKind), newSample(cfg.SamplePerKind)
 	defer d.client.Close()
 	// Encoding keeps a thread for milliseconds. Spare threads let the kernel
 	// put replies first, so that it adds little to the waits being measured.
@@ -118,6 +124,9 @@ func (d *driver) runNew(ctx context.Context) error {
 		return err
 	}
 	if err := d.each(ctx, 128, d.create); err != nil {
+		return err
+	}
+	if err := d.prepareWeeks(ctx); err != nil {
 		return err
 	}
 	if err := d.fillHistory(ctx); err != nil {
@@ -178,7 +187,7 @@ func (d *driver) validate() error {
 		switch {
 		case x.At+x.For > d.Plan.Duration || x.At >= d.Plan.Duration:
 			return fmt.Errorf("%s does not end within the run", x)
-		case (x.Kind == report.Kill || x.Kind == report.Pause) && len(d.client.Cluster.Find(target)) == 0:
+		case x.Signals() && len(d.client.Cluster.Find(target)) == 0:
 			return fmt.Errorf("%s names no role or node of the cluster", x)
 		case hostDisturbances[x.Kind] != nil && d.client.Cluster.Hosts == nil:
 			return fmt.Errorf("%s needs --hosts", x)
@@ -249,6 +258,9 @@ func (d *driver) load(ctx context.Context) error {
 	for i, x := range d.Plan.Disturbances {
 		d.running.Go(func() { d.disturb(runCtx, i, x) })
 	}
+	if d.Weeks != nil {
+		d.running.Go(func() { d.eraseADay(runCtx) })
+	}
 	d.running.Go(func() { d.watchLevels(runCtx) })
 	d.running.Go(func() { d.watchProgress(runCtx) })
 	if d.Slice == 0 {
@@ -278,13 +290,16 @@ func (d *driver) update(change func(*report.Result)) {
 }
 
 // record counts a request that was due at a time and has just ended.
-func (d *driver) record(t *tenant, class report.Class, due time.Time, err error) {
+func (d *driver) record(t *tenant, class report.Class, due time.Time, err error, others ...report.Class) {
 	wait := time.Since(due)
 	if err != nil {
 		wait = report.Never
 		d.recordError(class.String(), err)
 	}
 	d.recordWait(t, class, due, wait)
+	for _, other := range others {
+		d.recordWait(t, other, due, wait)
+	}
 }
 
 func (d *driver) recordWait(t *tenant, class report.Class, due time.Time, wait time.Duration) {

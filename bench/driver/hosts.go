@@ -62,10 +62,10 @@ func (*driver) slowHost(ctx context.Context, hosts *cluster.Hosts, until time.Ti
 	return nil
 }
 
-func (*driver) cutPower(ctx context.Context, hosts *cluster.Hosts, until time.Time) error {
+func (d *driver) cutPower(ctx context.Context, hosts *cluster.Hosts, until time.Time) error {
 	all := hosts.Running()
 	hosts.Kill(all...)
-	err := hosts.Uncache(ctx)
+	err := d.client.Cluster.Uncache(ctx)
 	cluster.Sleep(ctx.Done(), until)
 	return errors.Join(err, hosts.Start(all...))
 }

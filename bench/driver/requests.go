@@ -37,42 +37,61 @@ func (d *driver) encode(b workload.Batch) []byte {
 }
 
 // fillHistory sends the thin history, and then the dense one.
-func (d *driver) fillHistory(ctx context.Context) (err error) {
-	if d.FillCores != "" {
-		restore, moveErr := d.client.Cluster.MoveTo(d.FillCores)
-		if moveErr != nil {
-			return moveErr
-		}
-		defer func() { err = errors.Join(err, restore()) }()
+func (d *driver) fillHistory(ctx context.Context) error {
+	return d.onFillCores(func() error { return d.fillThinAndDense(ctx) })
+}
+
+func (d *driver) onFillCores(work func() error) error {
+	if d.FillCores == "" {
+		return work()
 	}
+	restore, err := d.client.Cluster.MoveTo(d.FillCores)
+	if err != nil {
+		return err
+	}
+	return errors.Join(work(), restore())
+}
+
+func (d *driver) fillThinAndDense(ctx context.Context) (err error) {
 	d.denseEnd = time.Now()
 	if d.Plan.Start != 0 && d.DenseSpan > 0 {
 		d.denseEnd = time.Unix(d.Plan.Start, 0)
 	}
 	d.historyEnd = d.denseEnd.Add(-d.DenseSpan)
 	for _, t := range d.tenants {
-		t.historyRows = int64(d.HistoryRows * t.Rate / d.Plan.Rate)
+		if t.long == nil {
+			t.historyRows, t.filledUntil = int64(d.HistoryRows*t.Rate/d.Plan.Rate), d.historyEnd.Add(-d.HistorySpan)
+		}
 	}
-	err = d.fill(ctx, d.historyEnd.Add(-d.HistorySpan), d.historyEnd, d.HistoryRows)
+	err = d.fill(ctx, d.historyEnd, func(t *tenant) int64 {
+		if t.long != nil {
+			return d.denseRows(t, d.historyEnd)
+		}
+		return t.historyRows
+	})
 	if err != nil || d.DenseSpan == 0 {
 		return err
 	}
 	// Filling takes time, which must be filled too. Each pass is shorter than the last
 	// as long as the cluster takes events faster than the run's rate.
 	const closeEnough, maxPasses = 3 * time.Second, 20
-	from := d.historyEnd
 	for pass := 1; ; pass++ {
-		err := d.fill(ctx, from, d.denseEnd, d.Plan.Rate*d.Plan.EventScale*d.denseEnd.Sub(from).Seconds())
+		err := d.fill(ctx, d.denseEnd, func(t *tenant) int64 { return d.denseRows(t, d.denseEnd) })
 		if err != nil || time.Since(d.denseEnd) < closeEnough || pass == maxPasses {
 			return err
 		}
-		from, d.denseEnd = d.denseEnd, time.Now()
+		d.denseEnd = time.Now()
 	}
 }
 
-// fill sends this generator's part of some rows that are spread evenly over a time,
-// oldest first, as fast as the cluster takes them.
-func (d *driver) fill(ctx context.Context, from, to time.Time, allRows float64) error {
+// denseRows returns how many rows a tenant's history lacks up to a time, at the full rate.
+func (d *driver) denseRows(t *tenant, to time.Time) int64 {
+	return int64(t.Rate * d.Plan.EventScale * max(0, to.Sub(t.filledUntil).Seconds()))
+}
+
+// fill extends each tenant's history up to a time, by rows that are spread evenly.
+// It sends the oldest first, as fast as the cluster takes them.
+func (d *driver) fill(ctx context.Context, to time.Time, rowsOf func(*tenant) int64) error {
 	type job struct {
 		tenant *tenant
 		batch  workload.Batch
@@ -81,7 +100,10 @@ func (d *driver) fill(ctx context.Context, from, to time.Time, allRows float64) 
 	var total int64
 	began := time.Now()
 	for _, t := range d.tenants {
-		rows := int64(allRows * t.Rate / d.Plan.Rate)
+		rows, from := rowsOf(t), t.filledUntil
+		if to.After(from) {
+			t.filledUntil = to
+		}
 		total += rows
 		timeOf := func(row int64) time.Time {
 			return from.Add(seconds(to.Sub(from).Seconds() * float64(row) / float64(rows)))
@@ -173,6 +195,11 @@ func outcome(reply cluster.Reply) oracle.Outcome {
 }
 
 func (d *driver) sendDelete(ctx context.Context, t *tenant, where workload.Condition) error {
+	reply, err := d.insistOnDelete(ctx, t, where)
+	return cmp.Or(reply.Refusal, err)
+}
+
+func (d *driver) insistOnDelete(ctx context.Context, t *tenant, where workload.Condition) (cluster.Reply, error) {
 	body, _ := json.Marshal(map[string]string{"where": where.SQL(t.Tenant)}) // strings always encode
 	record := oracle.Delete{Where: where, Sent: time.Now()}
 	reply, err := d.client.Insist(ctx, &cluster.Request{
@@ -187,7 +214,7 @@ func (d *driver) sendDelete(ctx context.Context, t *tenant, where workload.Condi
 	}
 	record.Positions = receipt.Positions
 	t.ledger.AddDelete(record)
-	return cmp.Or(reply.Refusal, err)
+	return reply, err
 }
 
 func (t *tenant) queryRequest(sql string, timeout time.Duration, priority string) *cluster.Request {

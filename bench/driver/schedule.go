@@ -25,7 +25,11 @@ func (d *driver) schedule(ctx context.Context, t *tenant) {
 		phase := phases.Float64()
 		d.running.Go(func() { d.produce(ctx, t, p, phase) })
 	}
-	d.running.Go(func() { d.erase(ctx, t) })
+	if t.long != nil {
+		d.running.Go(func() { d.actEachMinute(ctx, t) })
+	} else {
+		d.running.Go(func() { d.erase(ctx, t) })
+	}
 	if d.Plan.QueryScale == 0 {
 		return
 	}
@@ -46,16 +50,16 @@ func (d *driver) await(ctx context.Context, due time.Time) bool {
 	return due.Before(d.end) && cluster.Sleep(ctx.Done(), due) && ctx.Err() == nil
 }
 
-// begin runs a request in one of the slots, or counts it as missed if they are all taken.
-func (d *driver) begin(t *tenant, slots chan struct{}, class report.Class, due time.Time, request func() error) {
+// begin runs a request in one of the slots, or counts it as missed if they are all taken. It counts in its class, and in any others.
+func (d *driver) begin(t *tenant, slots chan struct{}, due time.Time, request func() error, class report.Class, others ...report.Class) {
 	select {
 	case slots <- struct{}{}:
 		d.running.Go(func() {
-			d.record(t, class, due, request())
+			d.record(t, class, due, request(), others...)
 			<-slots
 		})
 	default:
-		d.record(t, class, due, errBacklog)
+		d.record(t, class, due, errBacklog, others...)
 	}
 }
 
@@ -81,7 +85,7 @@ func (d *driver) produce(ctx context.Context, t *tenant, producer int, phase flo
 		if rows := int(min(owed, maxBatch)); rows > 0 {
 			owed -= float64(rows)
 			b := t.batch(producer, rows, from, due)
-			d.begin(t, t.batches, report.Ack, due, func() error { return d.sendLive(ctx, t, b, due) })
+			d.begin(t, t.batches, due, func() error { return d.sendLive(ctx, t, b, due) }, report.Ack)
 		}
 		from = due
 	}
@@ -108,15 +112,36 @@ func (d *driver) alert(ctx context.Context, t *tenant, alerts []workload.Alert) 
 
 func (d *driver) refresh(ctx context.Context, t *tenant, board workload.Dashboard, opened time.Time) {
 	scaled := func(span time.Duration) time.Duration { return seconds(span.Seconds() / d.Plan.QueryScale) }
-	for due := opened.Add(scaled(board.Phase)); d.await(ctx, due); due = due.Add(scaled(board.Period)) {
+	first := opened.Add(scaled(board.Phase))
+	for due := first; d.await(ctx, due); due = due.Add(scaled(board.Period)) {
 		for _, panel := range board.Panels {
-			class := report.ShortPanel
-			if panel.Range == 0 {
-				class = report.LongPanel
+			var others []report.Class
+			if due == first {
+				others = append(others, d.firstShowingClass(t, panel, due))
 			}
-			d.beginQuery(ctx, t, class, due, panel.At(due), panel.Range)
+			d.beginPanel(ctx, t, panel, due, others...)
 		}
 	}
+}
+
+func (d *driver) beginPanel(ctx context.Context, t *tenant, panel workload.Panel, due time.Time, others ...report.Class) {
+	class := report.ShortPanel
+	if panel.Range == 0 {
+		class = report.LongPanel
+	}
+	d.beginQuery(ctx, t, class, due, panel.At(due), panel.Range, others...)
+}
+
+func (d *driver) firstShowingClass(t *tenant, panel workload.Panel, due time.Time) report.Class {
+	switch served := panel.At(due).Over(d.rowsWithin(t, panel.Range, due)).Summarizable(); {
+	case served && panel.Range == 0:
+		return report.NewServedLong
+	case served:
+		return report.NewServed
+	case panel.Range == 0:
+		return report.NewUnservedLong
+	}
+	return report.NewUnserved
 }
 
 // ofThisRun keeps a backfilled tenant from repeating the random choices of its earlier runs.
@@ -162,13 +187,14 @@ func (d *driver) erase(ctx context.Context, t *tenant) {
 			return
 		}
 		where := workload.Erasure(rng)
-		d.begin(t, t.batches, report.Erasure, due, func() error { return d.sendDelete(ctx, t, where) })
+		d.begin(t, t.batches, due, func() error { return d.sendDelete(ctx, t, where) }, report.Erasure)
 	}
 }
 
 // beginQuery asks a query that looks back over span (0 for all history).
-func (d *driver) beginQuery(ctx context.Context, t *tenant, class report.Class, due time.Time, q workload.Query, span time.Duration) {
-	d.begin(t, t.queries, class, due, d.query(ctx, t, class, due, q, span))
+func (d *driver) beginQuery(ctx context.Context, t *tenant, class report.Class, due time.Time, q workload.Query, span time.Duration,
+	others ...report.Class) {
+	d.begin(t, t.queries, due, d.query(ctx, t, class, due, q, span), class, others...)
 }
 
 // query returns the request that beginQuery makes.
@@ -177,9 +203,7 @@ func (d *driver) query(ctx context.Context, t *tenant, class report.Class, due t
 	if span == 0 {
 		volume.FullRows = volume.Rows
 	}
-	if volume.Rows > workload.ApproxPast {
-		q = q.Approximate()
-	}
+	q = q.Over(volume.Rows)
 	timeout := checkTimeout
 	if class == report.HugeFirstTime {
 		timeout = hugeTimeout
@@ -209,6 +233,9 @@ func (d *driver) rowsWithin(t *tenant, span time.Duration, now time.Time) float6
 			from = start
 		}
 		return max(0, to.Sub(from).Seconds())
+	}
+	if t.long != nil {
+		return t.Rate * within(t.long.StartOf(0), now)
 	}
 	dense := within(d.start, now) + within(d.historyEnd, d.denseEnd)
 	thin := within(d.historyEnd.Add(-d.HistorySpan), d.historyEnd)

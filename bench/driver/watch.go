@@ -14,7 +14,8 @@ import (
 // watchUsage reads every node's metrics, less often the more nodes there are.
 func (d *driver) watchUsage(ctx context.Context) {
 	meter := cluster.NewMeter(d.client, report.MetricLogRecords, report.MetricBlobs, report.MetricSlices, report.MetricBlobBytes,
-		report.MetricCompactions, report.MetricCheckpoints, report.MetricTrimmed, report.MetricCollected, report.MetricCrossZone)
+		report.MetricCompactions, report.MetricCheckpoints, report.MetricTrimmed, report.MetricCollected, report.MetricCrossZone,
+		report.MetricRewritten, report.MetricElections)
 	gap := min(2+len(d.client.Cluster.Nodes)/20, 20)
 	for second := 0; cluster.Sleep(ctx.Done(), d.at(second)); second = min(second+gap, d.Plan.Duration) {
 		usage := report.Usage{Second: second, Usage: meter.Read(ctx)}

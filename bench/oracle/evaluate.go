@@ -201,7 +201,7 @@ type placedCondition struct {
 func newMatcher() *matcher { return &matcher{users: map[workload.Code]Position{}} }
 
 func (m *matcher) add(c workload.Condition, at Position) {
-	if c.Field == workload.User && c.Op == workload.Equal {
+	if c.Field == workload.User && c.Op == workload.Equal && c.Before == 0 {
 		m.users[c.Value], m.lastUser = max(m.users[c.Value], at), max(m.lastUser, at)
 	} else {
 		m.others = append(m.others, placedCondition{c, at})
@@ -214,7 +214,8 @@ func (m *matcher) matches(e *workload.Event, saved Position) bool {
 		return true
 	}
 	for i := range m.others {
-		if c := &m.others[i]; saved < c.at && holds(c.Condition, e.Get(c.Field)) {
+		c := &m.others[i]
+		if saved < c.at && (c.Before == 0 || int64(e.Get(workload.Time)) < c.Before) && holds(c.Condition, e.Get(c.Field)) {
 			return true
 		}
 	}

@@ -11,16 +11,17 @@ import (
 
 // The kinds of disturbance, and what their Target is.
 const (
-	Kill     = "kill"     // a role, a node's name, or "all-" and a role
-	Pause    = "pause"    // likewise
-	Mark     = "mark"     // a label for a fault that something else injects
-	Burst    = "burst"    // the rank of the tenant that jumps 50x; the median one by default
-	Monster  = "monster"  // the rank of the tenant that asks; the largest by default
-	Overload = "overload" // the factor on every tenant's events; 2 by default
-	Starve   = "starve"   // what the cores are divided by; 4 by default
-	Crowd    = "crowd"    // the rank of the tenant on which 30 people open new dashboards; the largest by default
-	Incident = "incident" // a burst and a crowd at once; the fifth tenant by default
-	Ramp     = "ramp"     // the factor to which every tenant's events rise evenly; 4 by default
+	Kill     = "kill"      // a role, a node's name, or "all-" and a role
+	KillCold = "kill-cold" // likewise, and the cluster's files leave the page cache
+	Pause    = "pause"     // likewise
+	Mark     = "mark"      // a label for a fault that something else injects
+	Burst    = "burst"     // the rank of the tenant that jumps 50x; the median one by default
+	Monster  = "monster"   // the rank of the tenant that asks; the largest by default
+	Overload = "overload"  // the factor on every tenant's events; 2 by default
+	Starve   = "starve"    // what the cores are divided by; 4 by default
+	Crowd    = "crowd"     // the rank of the tenant on which 30 people open new dashboards; the largest by default
+	Incident = "incident"  // a burst and a crowd at once; the fifth tenant by default
+	Ramp     = "ramp"      // the factor to which every tenant's events rise evenly; 4 by default
 
 	// These need several hosts, and have no Target.
 	Restart  = "restart" // each host in turn
@@ -43,7 +44,7 @@ type Disturbance struct {
 	For    int    `json:"for"`
 }
 
-var disturbanceSyntax = regexp.MustCompile(`^(kill|pause|mark|burst|monster|overload|starve|crowd|incident|ramp|restart|add|drain|slow|outage|give-zones|kill-zone|cut-zone|lose-zone)(?::([\w.-]+))?@(\w+)(?:\+(\w+))?$`)
+var disturbanceSyntax = regexp.MustCompile(`^(kill|kill-cold|pause|mark|burst|monster|overload|starve|crowd|incident|ramp|restart|add|drain|slow|outage|give-zones|kill-zone|cut-zone|lose-zone)(?::([\w.-]+))?@(\w+)(?:\+(\w+))?$`)
 
 // ParseDisturbance reads KIND[:TARGET]@AT[+FOR], such as "pause:log@1m+20s". FOR is 30s by default.
 func ParseDisturbance(text string) (Disturbance, error) {
@@ -60,7 +61,7 @@ func ParseDisturbance(text string) (Disturbance, error) {
 	if err == nil && !d.fault() && d.Target != "" && d.Number(0) <= 0 {
 		err = fmt.Errorf("the target of %q must be a positive number", text)
 	}
-	if d.Kind == Kill || d.Kind == Mark || d.Kind == LoseZone {
+	if d.Kind == Kill || d.Kind == KillCold || d.Kind == Mark || d.Kind == LoseZone {
 		d.For = 0
 	}
 	return d, err
@@ -68,6 +69,9 @@ func ParseDisturbance(text string) (Disturbance, error) {
 
 // Nodes returns the role or the name that a kill or a pause is aimed at, and whether it hits all that have it.
 func (d Disturbance) Nodes() (target string, all bool) { return strings.CutPrefix(d.Target, "all-") }
+
+// Signals reports whether the disturbance is a signal to some Nodes.
+func (d Disturbance) Signals() bool { return d.Kind == Kill || d.Kind == KillCold || d.Kind == Pause }
 
 // Number returns the target as a number, or fallback if there is none.
 func (d Disturbance) Number(fallback float64) float64 {
@@ -85,7 +89,7 @@ func (d Disturbance) String() string {
 }
 
 func (d Disturbance) fault() bool {
-	return slices.Contains([]string{Kill, Pause, Mark, SlowHost, KillZone, CutZone, LoseZone}, d.Kind)
+	return slices.Contains([]string{Kill, KillCold, Pause, Mark, SlowHost, KillZone, CutZone, LoseZone}, d.Kind)
 }
 
 // recoverWithin is how many seconds a fault may put the limits out of force.

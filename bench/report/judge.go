@@ -39,8 +39,8 @@ type waitLimit struct {
 var waitLimits = []waitLimit{
 	{Alert, 0.99, 100 * time.Millisecond},
 	{Alert, 0.999, time.Second},
-	{ShortPanel, 0.99, 250 * time.Millisecond},
-	{LongPanel, 0.99, 2 * time.Second},
+	{ShortPanel, 0.99, shortPanelWait},
+	{LongPanel, 0.99, longPanelWait},
 	{FirstTime, 0.5, time.Second},
 	{FirstTime, 0.99, 10 * time.Second},
 	{Ack, 0.99, 500 * time.Millisecond},
@@ -117,6 +117,7 @@ func (r *Result) Judge() []Verdict {
 		"answered>=99.9%", fmt.Sprintf("%.2f%%, top10 %.2f%%", 100*all.answered(), 100*top.answered()),
 		heldIf(min(all.answered(), top.answered()) >= leastAnswered),
 	})
+	verdicts = append(verdicts, all.judgeFirstShowings()...)
 	if huge := all[HugeFirstTime]; huge.count() > 0 {
 		v := r.Volumes[HugeFirstTime]
 		verdicts = append(verdicts, Verdict{

@@ -27,11 +27,21 @@ const (
 	CrowdPanel
 	Change  // of a real rule's alerts, from the acknowledgement of its cause to the webhook
 	Refusal // not a request: how long each query that failed took to do so
+	// These count some panels a second time: those of a dashboard's first showing, by whether
+	// workload.Query.Summarizable holds, and those that are refreshed straight after a delete.
+	NewServed
+	NewUnserved
+	NewServedLong
+	NewUnservedLong
+	AfterDelete
 	classes
 )
 
 func (c Class) String() string {
-	return [...]string{"alert", "panel<=1h", "long panel", "first-time", "first-time>1G", "ack", "delete", "generator lag", "crowd panel", "rule change", "refusal"}[c]
+	return [...]string{
+		"alert", "panel<=1h", "long panel", "first-time", "first-time>1G", "ack", "delete", "generator lag", "crowd panel", "rule change", "refusal",
+		"new served", "new unserved", "new served long", "new unserved long", "after a delete",
+	}[c]
 }
 
 // A Cohort is a set of flags on a tenant.
@@ -53,6 +63,8 @@ const (
 	MetricCheckpoints = "shardlog_checkpoints_total"
 	MetricTrimmed     = "shardlog_log_trimmed_records_total"
 	MetricCrossZone   = "shardlog_cross_zone_bytes_total"
+	MetricRewritten   = "shardlog_compaction_rows_total"
+	MetricElections   = "shardlog_log_elections_total"
 	MetricCollected   = "shardlog_blobs_collected_total"
 )
 
@@ -105,6 +117,8 @@ type Result struct {
 	Final       Level    `json:"final"`   // after the run
 	FinalRows   int64    `json:"final_rows"`
 	Checks      Checks   `json:"checks"`
+	// Weeks is set in a run that has tenants with long histories beside the others.
+	Weeks *Weeks `json:"weeks,omitempty"`
 	// UnknownRules counts the times that a real rule went unknown after the warm-up.
 	UnknownRules int `json:"unknown_rules"`
 	// Volumes is of the queries that were answered after the warm-up.

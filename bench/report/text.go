@@ -36,6 +36,9 @@ func (r *Result) Details() string {
 	for _, kind := range slices.Sorted(maps.Keys(r.Errors)) {
 		fmt.Fprintf(&b, "%d x %s, such as %.300s\n", r.Errors[kind].Count, kind, r.Errors[kind].Example)
 	}
+	if line := r.waits(between(-r.Plan.Warmup, 0)).firstShowings(); line != "" {
+		fmt.Fprintln(&b, "first showings in the warm-up:", line)
+	}
 	for _, note := range r.Notes {
 		fmt.Fprintln(&b, note)
 	}
@@ -76,7 +79,7 @@ func (r *Result) Summary() string {
 	// With very many disturbances, the lines that do not fit go before the summary.
 	var above, within string
 	for _, v := range verdicts {
-		line := fmt.Sprintf("%-7s %s: %s\n", v.Status, v.Limit, v.Measured)
+		line := v.line()
 		if len(head)+len(within)+len(line)+len(tail) < maxSummary {
 			within += line
 		} else {

@@ -4,7 +4,6 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"log"
@@ -52,7 +51,7 @@ type runCommand struct {
 	Varied      bool          `help:"Tenants have field names of their own and free text. A third of the queries have patterns or many values, and half of the events come as OTLP."`
 	WithoutHuge bool          `help:"Leave out the first-time queries past a billion rows, to tell what they cost."`
 	RealRules   int           `help:"Also give each tenant so many rules that the cluster evaluates every 10 s, and time their webhooks."`
-	Disturb     []string      `placeholder:"KIND[:TARGET]@AT[+FOR]" help:"kill:ROLE, kill:all-ROLE, pause:ROLE, burst[:RANK], monster[:RANK], crowd[:RANK], incident[:RANK], overload[:FACTOR], ramp[:FACTOR], or mark for a fault made elsewhere. With --hosts also restart, add, drain, slow and outage. AT counts from the end of the warm-up."`
+	Disturb     []string      `placeholder:"KIND[:TARGET]@AT[+FOR]" help:"kill:ROLE, kill:all-ROLE, kill-cold:ROLE, pause:ROLE, burst[:RANK], monster[:RANK], crowd[:RANK], incident[:RANK], overload[:FACTOR], ramp[:FACTOR], or mark for a fault made elsewhere. With --hosts also restart, add, drain, slow and outage. AT counts from the end of the warm-up."`
 	output
 
 	Cluster   string   `group:"Cluster" type:"existingfile" help:"The cluster.json of a running cluster. Without it, one is started."`
@@ -167,25 +166,9 @@ func (c *runCommand) reach(ctx context.Context) (target *cluster.Cluster, stop f
 		target, err = cluster.Load(c.Cluster)
 		return target, func() {}, err
 	}
-	dir, remove := c.Dir, func() {}
-	if dir != "" {
-		err = os.MkdirAll(dir, 0o700)
-	} else {
-		dir, err = os.MkdirTemp("", "shardlog-bench-")
-		if err == nil {
-			remove = func() { os.RemoveAll(dir) }
-		}
-	}
-	if err != nil {
-		return nil, nil, err
-	}
-	log.Printf("starting a cluster in %s", dir)
-	target, down, err := cluster.Start(ctx, cluster.Options{Binary: c.Binary, Dir: dir, Cores: c.Cores, Flags: c.UpFlags, Hosts: c.Hosts, HostFlags: c.HostFlag, Zones: c.Zones, Partitioned: c.cutsAZone()})
-	if err != nil {
-		remove()
-		return nil, nil, err
-	}
-	return target, func() { down(); remove() }, nil
+	return cluster.StartIn(ctx, cluster.Options{
+		Binary: c.Binary, Dir: c.Dir, Cores: c.Cores, Flags: c.UpFlags, Hosts: c.Hosts, HostFlags: c.HostFlag, Zones: c.Zones, Partitioned: c.cutsAZone(),
+	})
 }
 
 type mergeCommand struct {
@@ -196,19 +179,12 @@ type mergeCommand struct {
 func (c *mergeCommand) Run() error {
 	var merged *report.Result
 	for _, path := range c.Files {
-		var file report.File
-		text, err := os.ReadFile(path)
-		if err == nil {
-			err = json.Unmarshal(text, &file)
-		}
-		if err == nil && file.Result == nil {
-			err = errors.New("not a result of the standard load")
-		}
+		result, err := driver.LoadResult(path)
 		if err == nil {
 			if merged == nil {
-				merged = report.NewResult(file.Result.Plan)
+				merged = report.NewResult(result.Plan)
 			}
-			err = merged.Merge(file.Result)
+			err = merged.Merge(result)
 		}
 		if err != nil {
 			return fmt.Errorf("%s: %w", path, err)
@@ -220,11 +196,7 @@ func (c *mergeCommand) Run() error {
 func (o *output) show(r *report.Result) error {
 	fmt.Print(r.Details(), "\n", r.Summary())
 	if o.JSON != "" {
-		text, err := json.Marshal(r.File())
-		if err == nil {
-			err = os.WriteFile(o.JSON, text, 0o644)
-		}
-		if err != nil {
+		if err := driver.SaveResult(o.JSON, r); err != nil {
 			return err
 		}
 	}

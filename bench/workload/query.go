@@ -42,6 +42,9 @@ type Condition struct {
 	Values  []Code         `json:",omitempty"` // for In
 	Text    string         `json:",omitempty"` // for Contains and ContainsFolded, in lower case
 	Pattern *regexp.Regexp `json:",omitempty"` // for Matches
+
+	// Before, if set, limits a delete to the events before that time, in Unix milliseconds.
+	Before int64 `json:",omitempty"`
 }
 
 // An Op is a comparison, as SQL writes it.
@@ -59,6 +62,9 @@ const (
 // SQL writes the condition, for a tenant or nil.
 func (c Condition) SQL(t *Tenant) string {
 	text := t.column(c.Field) + " " + string(c.Op) + " "
+	if c.Before != 0 {
+		text = t.column(Time) + " < '" + time.UnixMilli(c.Before).UTC().Format(time.RFC3339Nano) + "' AND " + text
+	}
 	switch c.Op {
 	case In:
 		var literals []string
@@ -77,9 +83,10 @@ func (c Condition) SQL(t *Tenant) string {
 // UnmarshalJSON looks the field up by its name, since fields are compared by identity.
 func (c *Condition) UnmarshalJSON(text []byte) error {
 	var saved struct {
-		Field string
-		Op    Op
-		Value Code
+		Field  string
+		Op     Op
+		Value  Code
+		Before int64
 	}
 	if err := json.Unmarshal(text, &saved); err != nil {
 		return err
@@ -88,7 +95,7 @@ func (c *Condition) UnmarshalJSON(text []byte) error {
 	if i < 0 {
 		return fmt.Errorf("the workload has no field %q", saved.Field)
 	}
-	*c = Condition{Field: fields[i], Op: saved.Op, Value: saved.Value}
+	*c = Condition{Field: fields[i], Op: saved.Op, Value: saved.Value, Before: saved.Before}
 	return nil
 }
 

@@ -79,7 +79,7 @@ func (t *Tenant) Dashboards() []Dashboard {
 	boards := make([]Dashboard, max(1, int(math.Round(t.PanelRate*refresh/meanPanels))))
 	panels := 0
 	for i := range boards {
-		boards[i].Panels = t.panels(rng, panels)
+		boards[i].Panels = t.panels(rng, panels, anyCount)
 		panels += len(boards[i].Panels)
 	}
 	period := time.Duration(float64(panels) / t.PanelRate * float64(time.Second))
@@ -89,10 +89,12 @@ func (t *Tenant) Dashboards() []Dashboard {
 	return boards
 }
 
+func anyCount(rng *rand.Rand) int { return 10 + rng.IntN(11) }
+
 // panels returns those of one dashboard, given how many the tenant had before.
-func (t *Tenant) panels(rng *rand.Rand, before int) (panels []Panel) {
+func (t *Tenant) panels(rng *rand.Rand, before int, count func(*rand.Rand) int) (panels []Panel) {
 	span := oneOf(rng, 15*time.Minute, 30*time.Minute, time.Hour)
-	for range 10 + rng.IntN(11) {
+	for range count(rng) {
 		p := Panel{measure(rng, rng.Int()), span}
 		bucket, splits := time.Minute, []*Field{nil, nil, Service, Region, Status, Shape}
 		if (before+len(panels)+1+t.Rank)%5 == 0 {
@@ -113,7 +115,7 @@ func (t *Tenant) panels(rng *rand.Rand, before int) (panels []Panel) {
 
 // NewDashboard returns one that somebody opens during a run.
 func (t *Tenant) NewDashboard(rng *rand.Rand) Dashboard {
-	return Dashboard{Panels: t.panels(rng, rng.IntN(5)), Period: refresh * time.Second}
+	return Dashboard{Panels: t.panels(rng, rng.IntN(5), anyCount), Period: refresh * time.Second}
 }
 
 // FirstTime returns a query that a person exploring might type. A random

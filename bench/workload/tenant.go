@@ -79,9 +79,13 @@ func Tenants(seed uint64, rate float64) []*Tenant {
 // Whale returns one tenant that sends all of rate. Like any other, it asks by the square root of its size.
 func Whale(seed uint64, rate float64) *Tenant {
 	t := Tenants(seed, GroupRate)[0]
+	t.resize(rate)
+	return t
+}
+
+func (t *Tenant) resize(rate float64) {
 	interest := math.Sqrt(rate / t.Rate)
 	t.Rate, t.PanelRate, t.FirstTimeRate = rate, t.PanelRate*interest, t.FirstTimeRate*interest
-	return t
 }
 
 // groupSizes thins out the Zipf sizes 1, 1/2, ... 1/75 evenly, until about share of their sum is left.

@@ -1,4 +1,4 @@
-package main
+package filler
 
 import (
 	"context"
@@ -50,57 +50,84 @@ func (m *maker) fresh(b *workload.Batch) (_ *block.Block, err error) {
 	return block.Open(data)
 }
 
-// fill stores the periods in [from, to). Each period's punctual events make one block. Its
+// punctual is the level of a block whose events came on time. A bucket's also has the highest tier, and the mark of regrouping.
+var (
+	punctual    = (&plan.Job{Kind: plan.Fresh}).LevelOf(nil, 0)
+	bucketLevel = punctual | 15 | 1<<6
+)
+
+// fill stores a unit. Each period's punctual events make one block, unless they are regrouped. Its
 // other events are too few for that, and are merged by lane, as compactors would merge them.
-func (f *filler) fill(ctx context.Context, m *maker, from, to int) error {
-	strays := map[plan.Level][]block.MergeInput{}
-	for period := from; period < to; period++ {
-		var inputs []block.MergeInput
-		for _, batch := range f.history.Batches(f.tenant, period) {
-			b, err := m.fresh(&batch)
-			if err != nil {
-				return err
-			}
-			inputs = append(inputs, block.MergeInput{Block: b})
-		}
-		merge, err := block.NewMerge(inputs)
-		if err == nil && m.keys == nil {
-			m.keys, err = block.ChooseKeys(inputs, plan.Default.ClusterRows, nil)
-		}
+func (f *filler) fill(ctx context.Context, m *maker, u unit) error {
+	gathered := map[plan.Level][]block.MergeInput{}
+	for period := u.from; period < u.to; period++ {
+		cuts, outputs, err := m.merged(f.History.Batches(f.tenant, period), u.regrouped)
 		if err != nil {
 			return err
 		}
-		merge.Layout = block.Layout{Keys: m.keys, MinRows: plan.Default.ClusterRows}
-		cuts := plan.Cuts(merge.Times())
-		outputs, err := merge.Write(cuts, plan.MaxRows, block.Small)
-		if err != nil {
-			return err
-		}
-		for _, b := range outputs {
+		for i, b := range outputs {
 			level := (&plan.Job{Kind: plan.Fresh}).LevelOf(cuts, logtypes.Time(b.MinTime))
-			if b.Rows < plan.KeepRows {
-				strays[level] = append(strays[level], block.MergeInput{Block: b})
-			} else if err := f.save(ctx, fmt.Sprint("period ", period, " level ", level), b, level); err != nil {
+			if b.Rows < plan.KeepRows || u.regrouped {
+				gathered[level] = append(gathered[level], block.MergeInput{Block: b})
+			} else if err := f.save(ctx, fmt.Sprint("period ", period, " part ", i), b, level); err != nil {
 				return err
 			}
 		}
 	}
-	for level, inputs := range strays {
+	for level, inputs := range gathered {
 		merge, err := block.NewMerge(inputs)
 		if err != nil {
 			return err
+		}
+		policy, rows := plan.Default.Regroup, uint64(len(merge.Times()))
+		if level == punctual {
+			merge.Layout = m.layout()
+		}
+		if level == punctual && u.regrouped && rows >= policy.BucketRows<<policy.BucketBits(0) {
+			merge.Layout.Buckets, level = block.Buckets{Field: workload.User.Name, Bits: policy.BucketBits(rows)}, bucketLevel
 		}
 		outputs, err := merge.Write(nil, plan.MaxRows, block.Small)
 		if err != nil {
 			return err
 		}
 		for i, b := range outputs {
-			if err := f.save(ctx, fmt.Sprint("strays ", from, " level ", level, " part ", i), b, level); err != nil {
+			if err := f.save(ctx, fmt.Sprint("unit ", u.from, " level ", level, " part ", i), b, level); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+func (m *maker) layout() block.Layout {
+	return block.Layout{Keys: m.keys, MinRows: plan.Default.ClusterRows}
+}
+
+// merged returns the blocks that a compactor would make of some batches, and the times that part their lanes.
+// Blocks that are to be merged again at once are encoded cheaply.
+func (m *maker) merged(batches []workload.Batch, again bool) (cuts []int64, outputs []*block.Block, err error) {
+	var inputs []block.MergeInput
+	for _, batch := range batches {
+		b, err := m.fresh(&batch)
+		if err != nil {
+			return nil, nil, err
+		}
+		inputs = append(inputs, block.MergeInput{Block: b})
+	}
+	merge, err := block.NewMerge(inputs)
+	if err == nil && m.keys == nil {
+		m.keys, err = block.ChooseKeys(inputs, plan.Default.ClusterRows, nil)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	effort := block.Fast
+	if !again {
+		merge.Layout, effort = m.layout(), block.Small
+	}
+	cuts = plan.Cuts(merge.Times())
+	outputs, err = merge.Write(cuts, plan.MaxRows, effort)
+	return cuts, outputs, err
 }
 
 // save commits a block under a key, so that it counts once however often it is tried.
