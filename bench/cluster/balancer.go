@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"crypto/tls"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -24,6 +25,7 @@ const (
 type balancer struct {
 	ctx      context.Context // ends the probes
 	client   *http.Client
+	tls      *tls.Config
 	backends atomic.Pointer[[]*backend]
 	// polls has every node probed all the time, as a load balancer before a few hosts would.
 	polls  bool
@@ -33,6 +35,7 @@ type balancer struct {
 
 type backend struct {
 	url           string
+	lean          *leanPool
 	down, probing atomic.Bool
 
 	mu      sync.Mutex
@@ -40,8 +43,8 @@ type backend struct {
 	abandon context.CancelFunc
 }
 
-func newBalancer(ctx context.Context, client *http.Client, nodes []Node, polls bool) *balancer {
-	b := &balancer{ctx: ctx, client: client, polls: polls}
+func newBalancer(ctx context.Context, client *http.Client, config *tls.Config, nodes []Node, polls bool) *balancer {
+	b := &balancer{ctx: ctx, client: client, tls: config, polls: polls}
 	b.backends.Store(new([]*backend))
 	b.add(nodes)
 	return b
@@ -51,7 +54,7 @@ func newBalancer(ctx context.Context, client *http.Client, nodes []Node, polls b
 func (b *balancer) add(nodes []Node) {
 	backends := slices.Clone(*b.backends.Load())
 	for _, n := range nodes {
-		be := &backend{url: n.HTTP}
+		be := &backend{url: n.HTTP, lean: newLeanPool(b.ctx, n.HTTP, b.tls)}
 		be.calls, be.abandon = context.WithCancel(b.ctx)
 		backends = append(backends, be)
 		b.up.Add(1)
@@ -100,14 +103,23 @@ func (b *balancer) hinted(like affinity.Call) *backend {
 	return nil
 }
 
-// watch returns the context for one call to a node, and a function to call afterwards.
-func (b *balancer) watch(ctx context.Context, be *backend) (context.Context, func()) {
+// try makes one call to a node, which ends early if the node is found dead.
+func (b *balancer) try(ctx context.Context, be *backend, r *Request) (Reply, error) {
+	if r.Slots != nil {
+		r.Slots <- struct{}{}
+		defer func() { <-r.Slots }()
+	}
+	defer time.AfterFunc(suspectAfter, func() { b.suspect(be) }).Stop()
+	if r.Lean {
+		return be.lean.exchange(ctx, be.url, r)
+	}
 	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	be.mu.Lock()
 	unhook := context.AfterFunc(be.calls, cancel)
 	be.mu.Unlock()
-	slow := time.AfterFunc(suspectAfter, func() { b.suspect(be) })
-	return ctx, func() { slow.Stop(); unhook(); cancel() }
+	defer unhook()
+	return exchange(ctx, b.client, be.url, r)
 }
 
 // suspect probes a node until it is ready, and keeps calls away from it meanwhile.
@@ -120,6 +132,7 @@ func (b *balancer) suspect(be *backend) {
 		status := b.probe(be)
 		if status == http.StatusOK {
 			if be.down.Swap(false) {
+				be.lean.client.CloseIdleConnections() // They may be to the node's last process.
 				b.up.Add(1)
 			}
 			Sleep(b.ctx.Done(), time.Now().Add(probeGap))
@@ -133,6 +146,7 @@ func (b *balancer) suspect(be *backend) {
 			be.abandon()
 			be.calls, be.abandon = context.WithCancel(b.ctx)
 			be.mu.Unlock()
+			be.lean.abandon()
 		}
 		Sleep(b.ctx.Done(), time.Now().Add(probeGap))
 	}

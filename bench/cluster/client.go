@@ -26,7 +26,35 @@ type Request struct {
 	Encoding     string
 	Dataset      string // for OTLP
 	Body         []byte
+
+	// Lean halves the CPU time of a small request. The reply then has only leanHeaders,
+	// and a try ends at its context's deadline or when the client is closed, but not when the context is cancelled.
+	Lean bool
+	// Slots, if set, bounds the tries in flight of the requests that share it.
+	Slots chan struct{}
+	// MayRetry, if set, is asked before Insist waits until a time to try again.
+	MayRetry func(at time.Time) bool
 }
+
+func (r *Request) setHeaders(set func(name, value string)) {
+	optional := func(name, value string) {
+		if value != "" {
+			set(name, value)
+		}
+	}
+	set("Content-Type", cmp.Or(r.Type, "application/json"))
+	optional("Content-Encoding", r.Encoding)
+	optional("Shardlog-Dataset", r.Dataset)
+	optional("Idempotency-Key", r.Key)
+	if r.Token != "" {
+		set("Authorization", "Bearer "+r.Token)
+	}
+}
+
+const (
+	dialTimeout      = 2 * time.Second
+	writeBufferBytes = 32 << 10 // most batches in one write
+)
 
 // A Reply is the last reply to a request, and what happened to the tries before it.
 type Reply struct {
@@ -62,14 +90,14 @@ type Client struct {
 func NewClient(c *Cluster) *Client {
 	ctx, stop := context.WithCancel(context.Background())
 	client := &http.Client{Transport: &http.Transport{
-		DialContext:         (&net.Dialer{Timeout: 2 * time.Second}).DialContext,
+		DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
 		MaxIdleConnsPerHost: 512,
 		IdleConnTimeout:     30 * time.Second,
 		DisableCompression:  true,
 		TLSClientConfig:     c.tls,
-		WriteBufferSize:     32 << 10, // most batches in one write
+		WriteBufferSize:     writeBufferBytes,
 	}}
-	balance := func(role string) *balancer { return newBalancer(ctx, client, c.Find(role), c.Hosts != nil) }
+	balance := func(role string) *balancer { return newBalancer(ctx, client, c.tls, c.Find(role), c.Hosts != nil) }
 	return &Client{Cluster: c, http: client, ingest: balance("ingest"), query: balance("query"), stop: stop}
 }
 
@@ -103,14 +131,12 @@ func (c *Client) Call(ctx context.Context, r *Request) (Reply, error) {
 		if try == 0 && steers {
 			be = cmp.Or(nodes.hinted(like), be)
 		}
-		callCtx, done := nodes.watch(ctx, be)
-		reply, err := exchange(callCtx, c.http, be.url, r)
-		done()
+		reply, err := nodes.try(ctx, be, r)
 		if steers && ctx.Err() == nil {
 			nodes.router.LearnFrom(be.url, like, reply.Header)
 		}
-		var dial *net.OpError
-		neverSent := errors.As(err, &dial) && dial.Op == "dial"
+		dial, _ := errors.AsType[*net.OpError](err)
+		neverSent := dial != nil && dial.Op == "dial"
 		unsure = unsure || reply.Status >= 500 || reply.Status == 0 && !neverSent
 		reply.Unsure = unsure
 		if reply.Status == 0 || reply.Status == http.StatusServiceUnavailable {
@@ -124,7 +150,11 @@ func (c *Client) Call(ctx context.Context, r *Request) (Reply, error) {
 			c.dropped.Add(1)
 		}
 		failed = be
-		if !Sleep(ctx.Done(), time.Now().Add(time.Duration(min(try, 10))*10*time.Millisecond)) || ctx.Err() != nil {
+		mostSteps := 10
+		if r.Lean { // Tens of thousands may be waiting for a node to come back.
+			mostSteps = 50
+		}
+		if !Sleep(ctx.Done(), time.Now().Add(time.Duration(min(try, mostSteps))*10*time.Millisecond)) || ctx.Err() != nil {
 			return reply, fmt.Errorf("no reply: %w", errors.Join(ctx.Err(), err))
 		}
 	}
@@ -144,7 +174,7 @@ func (c *Client) Insist(ctx context.Context, r *Request, giveUp time.Time) (Repl
 			return reply, err
 		}
 		next := time.Now().Add(reply.retryAfter + rand.N(200*time.Millisecond))
-		if !reply.Unsure && !giveUp.IsZero() && next.After(giveUp) || !Sleep(ctx.Done(), next) {
+		if !reply.Unsure && !giveUp.IsZero() && next.After(giveUp) || r.MayRetry != nil && !r.MayRetry(next) || !Sleep(ctx.Done(), next) {
 			return reply, err
 		}
 		earlier = reply
@@ -189,19 +219,7 @@ func exchange(ctx context.Context, client *http.Client, url string, r *Request) 
 		return Reply{}, err
 	}
 	req.GetBody = nil // a retry inside net/http would hide a try of unknown outcome
-	set := func(name, value string) {
-		if value != "" {
-			req.Header[name] = []string{value}
-		}
-	}
-	set("Content-Type", "application/json")
-	set("Content-Type", r.Type)
-	set("Content-Encoding", r.Encoding)
-	set("Shardlog-Dataset", r.Dataset)
-	set("Idempotency-Key", r.Key)
-	if r.Token != "" {
-		set("Authorization", "Bearer "+r.Token)
-	}
+	r.setHeaders(func(name, value string) { req.Header[name] = []string{value} })
 	resp, err := client.Do(req)
 	if err != nil {
 		return Reply{}, err
@@ -211,11 +229,16 @@ func exchange(ctx context.Context, client *http.Client, url string, r *Request) 
 	if _, err := body.ReadFrom(resp.Body); err != nil {
 		return Reply{}, err
 	}
-	reply := Reply{Status: resp.StatusCode, Header: resp.Header, Body: body.Bytes()}
+	return replyOf(resp.StatusCode, resp.Header, body.Bytes())
+}
+
+// replyOf also returns an *Error unless the status is 200.
+func replyOf(status int, header http.Header, body []byte) (Reply, error) {
+	reply := Reply{Status: status, Header: header, Body: body}
 	if reply.Status == http.StatusOK {
 		return reply, nil
 	}
-	seconds, _ := strconv.Atoi(resp.Header.Get("Retry-After"))
+	seconds, _ := strconv.Atoi(header.Get("Retry-After"))
 	reply.retryAfter = time.Duration(seconds) * time.Second
 	var refusal struct{ Error Error }
 	if json.Unmarshal(reply.Body, &refusal) != nil {

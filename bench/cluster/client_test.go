@@ -29,9 +29,9 @@ func TestCallsLeaveAPausedNode(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	var calls sync.WaitGroup
-	for range 30 {
+	for i := range 60 {
 		calls.Go(func() {
-			if _, err := client.Call(ctx, &Request{Method: http.MethodPost, Path: "/"}); err != nil {
+			if _, err := client.Call(ctx, &Request{Method: http.MethodPost, Path: "/", Lean: i%2 == 0}); err != nil {
 				t.Error(err)
 			}
 		})
@@ -63,5 +63,19 @@ func TestMeterKeepsTheCPUOfARestartedNode(t *testing.T) {
 	meter.Read(t.Context())
 	if u := meter.Read(t.Context()); u.Roles["ingest"].CPUSeconds != 15 || u.Sums["x"] != 3 {
 		t.Errorf("got %+v", u)
+	}
+}
+
+func TestALeanTryWithNoReplyIsUnsure(t *testing.T) {
+	var tries atomic.Int64
+	client := clientOf(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPost && tries.Add(1) == 1 {
+			panic(http.ErrAbortHandler)
+		}
+		w.Header().Set("Shardlog-Shard", r.Header.Get("Idempotency-Key"))
+	})
+	reply, err := client.Call(t.Context(), &Request{Method: http.MethodPost, Path: "/", Key: "7", Lean: true})
+	if err != nil || !reply.Unsure || client.Dropped() != 1 || reply.Header.Get("Shardlog-Shard") != "7" {
+		t.Errorf("%+v, %v, %d dropped", reply, err, client.Dropped())
 	}
 }

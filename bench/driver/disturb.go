@@ -20,7 +20,7 @@ func (d *driver) culprit(x report.Disturbance) int {
 		return int(x.Number(float64(d.allTenants/2 + 1)))
 	case report.Incident:
 		return int(x.Number(float64(min(5, d.allTenants))))
-	case report.Monster, report.Crowd:
+	case report.Monster, report.Crowd, report.ScopedCrowd:
 		return int(x.Number(1))
 	}
 	return 0
@@ -94,8 +94,12 @@ func (d *driver) disturb(ctx context.Context, n int, x report.Disturbance) {
 		if x.Kind == report.Monster && d.culprit(x) == t.Rank {
 			note("%v", d.monster(ctx, t, d.at(x.At+x.For)))
 		}
-		if (x.Kind == report.Crowd || x.Kind == report.Incident) && d.culprit(x) == t.Rank {
-			for _, board := range t.Crowd(n) {
+		if (x.Kind == report.Crowd || x.Kind == report.ScopedCrowd || x.Kind == report.Incident) && d.culprit(x) == t.Rank {
+			crowd := t.Crowd
+			if x.Kind == report.ScopedCrowd {
+				crowd = t.ScopedCrowd
+			}
+			for _, board := range crowd(n) {
 				d.running.Go(func() { d.look(ctx, t, board, d.at(x.At), d.at(x.At+x.For)) })
 			}
 		}

@@ -85,6 +85,7 @@ type driver struct {
 	historyEnd, denseEnd time.Time
 	running              sync.WaitGroup // the schedules, and the requests that they began
 	encoders             chan *encoder
+	open                 openBatches
 	priorities           map[report.Class]string
 
 	mu     sync.Mutex
@@ -99,6 +100,7 @@ func Run(ctx context.Context, c *cluster.Cluster, cfg Config) (*report.Result, e
 	d := &driver{Config: cfg, client: cluster.NewClient(c), result: report.NewResult(cfg.Plan)}
 	d.sample, d.longSample = newSample(cfg.SamplePerKind), newSample(cfg.SamplePerKind)
 	defer d.client.Close()
+	defer context.AfterFunc(ctx, d.client.Close)() // Nothing else ends the batches in flight.
 	// Encoding keeps a thread for milliseconds. Spare threads let the kernel
 	// put replies first, so that it adds little to the waits being measured.
 	cores := runtime.GOMAXPROCS(0)
@@ -236,6 +238,7 @@ func (d *driver) load(ctx context.Context) error {
 	}
 	defer stopRules()
 	d.choosePriorities(ctx)
+	d.boundBatches()
 	if d.Plan.Start == 0 {
 		d.update(func(r *report.Result) { r.Plan.Start = time.Now().Unix() + 2 })
 	}
@@ -271,6 +274,7 @@ func (d *driver) load(ctx context.Context) error {
 	d.running.Wait()
 	d.result.GeneratorCPU = (cluster.OwnCPU() - before).Seconds()
 	d.recordChanges(ctx)
+	d.settle(ctx)
 	return ctx.Err()
 }
 

@@ -125,7 +125,9 @@ func (d *driver) fill(ctx context.Context, to time.Time, rowsOf func(*tenant) in
 		senders.Go(func() error {
 			ctx, cancel := context.WithTimeout(sendCtx, 5*time.Minute)
 			defer cancel()
-			_, err := d.send(ctx, j.tenant, j.batch, d.encode(j.batch), time.Time{})
+			request, sent := j.tenant.batchRequest(j.batch, d.encode(j.batch), newKey()), time.Now()
+			reply, err := d.client.Insist(ctx, request, time.Time{})
+			d.recordWrite(j.tenant, j.batch, sent, reply)
 			return err
 		})
 	}
@@ -136,41 +138,24 @@ func (d *driver) fill(ctx context.Context, to time.Time, rowsOf func(*tenant) in
 	return nil
 }
 
-// sendLive sends a batch of the run. One that was refused is a miss even if a later try saved it.
-func (d *driver) sendLive(ctx context.Context, t *tenant, b workload.Batch, due time.Time) error {
-	body := d.encode(b)
-	d.record(t, report.Lag, due, nil)
-	reply, err := d.send(ctx, t, b, body, due.Add(checkTimeout))
-	if err == nil {
-		t.changes.noteSaved(b)
-	}
-	d.update(func(r *report.Result) {
-		r.SentEvents += int64(b.Rows)
-		r.SentBytes += int64(len(body))
-		if err == nil {
-			r.Seconds[d.second(due)].Events += int64(b.Rows)
-		}
-	})
-	return cmp.Or(reply.Refusal, err)
-}
-
-// send insists on a batch, and records its outcome.
-func (d *driver) send(ctx context.Context, t *tenant, b workload.Batch, body []byte, giveUp time.Time) (cluster.Reply, error) {
-	w := oracle.Write{Batch: b, Sent: time.Now()}
+func (t *tenant) batchRequest(b workload.Batch, body []byte, key string) *cluster.Request {
 	request := &cluster.Request{
-		Method: http.MethodPost, Path: datasetPath + "/events", Token: t.token, Key: newKey(),
+		Method: http.MethodPost, Path: datasetPath + "/events", Token: t.token, Key: key,
 		Type: "application/x-ndjson", Encoding: "zstd", Body: body,
 	}
 	if b.OTLP() {
 		request.Path, request.Type, request.Dataset = "/v1/logs", "application/x-protobuf", workload.Dataset
 	}
-	reply, err := d.client.Insist(ctx, request, giveUp)
-	w.Acked, w.Outcome = time.Now(), outcome(reply)
-	if err == nil && !readReceipt(reply, &w) {
+	return request
+}
+
+// recordWrite adds a batch to the ledger, given the reply that has just ended its tries.
+func (d *driver) recordWrite(t *tenant, b workload.Batch, sent time.Time, reply cluster.Reply) {
+	w := oracle.Write{Batch: b, Sent: sent, Acked: time.Now(), Outcome: outcome(reply)}
+	if w.Outcome == oracle.Saved && !readReceipt(reply, &w) {
 		d.wrong(fmt.Errorf("%s: a batch of %d events got the receipt %.200s", t.Name, b.Rows, reply.Body))
 	}
 	t.ledger.AddWrite(w)
-	return reply, err
 }
 
 // readReceipt reports whether the reply says that the whole batch was saved.

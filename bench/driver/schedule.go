@@ -13,18 +13,14 @@ import (
 	"github.com/lanternwatch/shardlog/bench/workload"
 )
 
-var errBacklog = errors.New("too many of the tenant's requests are unanswered")
+var errBacklog = errors.New("too many requests are unanswered")
 
 // whalePeriod is how often a whale deletes a user and opens a dashboard. The two come at different moments, to tell their costs apart.
 const whalePeriod = time.Minute
 
 // schedule starts all that a tenant does regularly. No schedule waits for a reply.
 func (d *driver) schedule(ctx context.Context, t *tenant) {
-	phases := t.Rand("phases")
-	for p := range workload.Producers {
-		phase := phases.Float64()
-		d.running.Go(func() { d.produce(ctx, t, p, phase) })
-	}
+	d.running.Go(func() { d.produce(ctx, t) })
 	if t.long != nil {
 		d.running.Go(func() { d.actEachMinute(ctx, t) })
 	} else {
@@ -65,29 +61,47 @@ func (d *driver) begin(t *tenant, slots chan struct{}, due time.Time, request fu
 
 func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
 
-// produce sends what one producer gathers, once a second or when its batch is full.
-func (d *driver) produce(ctx context.Context, t *tenant, producer int, phase float64) {
-	every := cmp.Or(d.Plan.SendEvery, time.Second).Seconds()
-	maxBatch := workload.MaxBatch * max(every, 1)
-	pace := func(at time.Time) (rate, period float64) {
-		rate = t.Rate * d.Plan.EventScale * d.surge(t, at) / workload.Producers
-		return rate, min(every, maxBatch/rate)
+// pace returns one producer's events a second and the seconds between its batches, given its tenant's events a second.
+func (d *driver) pace(tenantRate float64) (rate, period float64) {
+	rate = tenantRate / workload.Producers
+	return rate, min(d.sendEvery(), d.maxBatch()/rate)
+}
+
+func (d *driver) sendEvery() float64 { return cmp.Or(d.Plan.SendEvery, time.Second).Seconds() }
+func (d *driver) maxBatch() float64  { return workload.MaxBatch * max(d.sendEvery(), 1) }
+
+// A producer is gathering the events from one time to another, and owes those that make no whole one yet.
+type producer struct {
+	number    int
+	from, due time.Time
+	owed      float64
+}
+
+// produce sends what each of a tenant's producers gathers, once a second or when its batch is full.
+func (d *driver) produce(ctx context.Context, t *tenant) {
+	paceAt := func(at time.Time) (rate, period float64) { return d.pace(t.Rate * d.Plan.EventScale * d.surge(t, at)) }
+	gather := func(p *producer, from time.Time) {
+		rate, period := paceAt(from)
+		p.from, p.due, p.owed = from, from.Add(seconds(period)), p.owed+rate*period
 	}
-	_, period := pace(d.start)
-	from, owed := d.start.Add(-seconds(phase*period)), phase
+	phases, producers := t.Rand("phases"), make([]*producer, workload.Producers)
+	_, period := paceAt(d.start)
+	for i := range producers {
+		producers[i] = &producer{number: i, owed: phases.Float64()}
+		gather(producers[i], d.start.Add(-seconds(producers[i].owed*period)))
+	}
 	for {
-		rate, period := pace(from)
-		due := from.Add(seconds(period))
+		p := slices.MinFunc(producers, func(a, b *producer) int { return a.due.Compare(b.due) })
+		due := p.due
 		if !d.await(ctx, due) {
 			return
 		}
-		owed += rate * period
-		if rows := int(min(owed, maxBatch)); rows > 0 {
-			owed -= float64(rows)
-			b := t.batch(producer, rows, from, due)
+		if rows := int(min(p.owed, d.maxBatch())); rows > 0 {
+			p.owed -= float64(rows)
+			b := t.batch(p.number, rows, p.from, due)
 			d.begin(t, t.batches, due, func() error { return d.sendLive(ctx, t, b, due) }, report.Ack)
 		}
-		from = due
+		gather(p, due)
 	}
 }
 

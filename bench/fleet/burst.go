@@ -20,10 +20,12 @@ const (
 	burstFactor, firstPartitions = 50, 32
 	calmFor, doubleEvery         = 5 * time.Second, 3 * time.Second
 	// A batch has keptRows events that stay, and one of a user who may be deleted.
-	keptRows, doomedUsers = 9, 100
-	burstQuery            = `{"sql": "SELECT count(*) FROM burst WHERE user_id < 0"}`
-	burstPath             = "/v1/datasets/burst"
-	burstRetention        = time.Hour
+	keptRows, doomedUsers = 24, 100
+	// Beside the bursting tenant, each of calmTenants has a dataset of one partition, and sends a batch a second.
+	calmTenants    = 16
+	burstQuery     = `{"sql": "SELECT count(*) FROM burst WHERE user_id < 0"}`
+	burstPath      = "/v1/datasets/burst"
+	burstRetention = time.Hour
 	// The limits.
 	growWithin, freshWithin, leastServed = 40 * time.Second, 5 * time.Second, 0.99
 )
@@ -34,25 +36,32 @@ var burstWork = []string{"log_appended_records", "replayed_records", "checkpoint
 type burstCommand struct {
 	launcher
 	Partitions  int           `default:"8192" help:"How far the dataset grows, and the cluster's shards."`
-	Batches     float64       `default:"2500" help:"Batches a second in the burst."`
-	QueryEvery  time.Duration `default:"500ms" help:"Time between queries."`
-	DeleteEvery time.Duration `default:"5s" help:"Time between deletes."`
+	Batches     float64       `default:"4000" help:"Batches a second in the burst."`
+	WideQueries float64       `default:"12" help:"Queries a second over all of its partitions."`
+	CalmQueries float64       `default:"108" help:"Queries a second of the other tenants."`
+	Deletes     float64       `default:"5" help:"Deletes a second, over all of its partitions."`
 	Expiring    bool          `help:"Give the dataset a retention, and each batch an event that expires within a minute."`
-	Duration    time.Duration `default:"60s" help:"How long the burst lasts."`
+	Duration    time.Duration `default:"30s" help:"How long the burst lasts."`
 	Hurry       bool          `default:"true" negatable:"" help:"Run the cluster with --hurry."`
 }
 
 type burstRun struct {
 	*burstCommand
 	client *cluster.Client
-	token  string
+	wide   burstTenant
+	calm   [calmTenants]burstTenant
 	calls  sync.WaitGroup
-	// Of batches, sent has those that may have been saved.
-	keys, sent, saved atomic.Int64
+	keys   atomic.Int64
 
 	mu      sync.Mutex
 	tries   map[string][]try // by kind of request
 	mistake error
+}
+
+type burstTenant struct {
+	token string
+	// Of batches, sent has those that may have been saved.
+	sent, saved atomic.Int64
 }
 
 // A try is timed from when it was due. It is not served if it was refused even once.
@@ -70,8 +79,21 @@ func (b *burstCommand) Run(ctx context.Context) error {
 	defer stop()
 	r := &burstRun{burstCommand: b, client: cluster.NewClient(c), tries: map[string][]try{}}
 	defer r.client.Close()
-	r.token, err = r.client.NewTenant(ctx, "burst")
+	r.wide.token, err = r.client.NewTenant(ctx, "burst")
 	if err := errors.Join(err, r.resize(ctx, firstPartitions)); err != nil {
+		return err
+	}
+	for i := range r.calm {
+		t := &r.calm[i]
+		if t.token, err = r.client.NewTenant(ctx, fmt.Sprint("calm", i)); err != nil {
+			return err
+		}
+		if err := r.send(ctx, t, 0); err != nil {
+			return err
+		}
+	}
+	// Deletes and queries need the fields to be known.
+	if err := r.send(ctx, &r.wide, 0); err != nil {
 		return err
 	}
 	r.load(ctx, calmFor, b.Batches/burstFactor)
@@ -89,7 +111,7 @@ func (b *burstCommand) Run(ctx context.Context) error {
 	after := meter.Read(ctx)
 
 	r.report(grown)
-	fmt.Printf("%d events in %.0f s cost", r.saved.Load()*(keptRows+1), time.Since(began).Seconds())
+	fmt.Printf("%d events in %.0f s cost", r.wide.saved.Load()*(keptRows+1), time.Since(began).Seconds())
 	for i, name := range names {
 		fmt.Printf(" %s=%.0f", burstWork[i], after.Sums[name]-before.Sums[name])
 	}
@@ -98,7 +120,7 @@ func (b *burstCommand) Run(ctx context.Context) error {
 		fmt.Printf(" %s=%.1f", role, after.Roles[role].CPUSeconds-before.Roles[role].CPUSeconds)
 	}
 	fmt.Println()
-	return errors.Join(r.ask(ctx, 0), r.mistake)
+	return errors.Join(r.ask(ctx, &r.wide), r.mistake)
 }
 
 func (r *burstRun) resize(ctx context.Context, partitions int) error {
@@ -106,7 +128,7 @@ func (r *burstRun) resize(ctx context.Context, partitions int) error {
 	if r.Expiring {
 		settings["retention"] = burstRetention.String()
 	}
-	return r.client.JSON(ctx, http.MethodPut, burstPath, r.token, settings, nil)
+	return r.client.JSON(ctx, http.MethodPut, burstPath, r.wide.token, settings, nil)
 }
 
 // grow returns how long it took to reach the full width, or zero if the burst ended first.
@@ -126,19 +148,21 @@ func (r *burstRun) grow(ctx context.Context, began time.Time) time.Duration {
 func (r *burstRun) load(ctx context.Context, length time.Duration, batchesPerSecond float64) {
 	var pacers sync.WaitGroup
 	began := time.Now()
-	pace := func(kind string, every time.Duration, call func(context.Context, int) error) {
+	pace := func(kind string, perSecond float64, call func(i int) error) {
 		pacers.Go(func() {
-			for i := range int(length / every) {
-				due := began.Add(time.Duration(i+1) * every)
+			for i := range int(length.Seconds() * perSecond) {
+				due := began.Add(time.Duration(float64(i+1) / perSecond * float64(time.Second)))
 				if cluster.Sleep(ctx.Done(), due) {
-					r.calls.Go(func() { r.note(kind, due, call(ctx, i)) })
+					r.calls.Go(func() { r.note(kind, due, call(i)) })
 				}
 			}
 		})
 	}
-	pace("batches", time.Duration(float64(time.Second)/batchesPerSecond), r.send)
-	pace("queries", r.QueryEvery, r.ask)
-	pace("deletes", r.DeleteEvery, r.delete)
+	pace("batches", batchesPerSecond, func(i int) error { return r.send(ctx, &r.wide, i) })
+	pace("wide queries", r.WideQueries, func(int) error { return r.ask(ctx, &r.wide) })
+	pace("deletes", r.Deletes, func(i int) error { return r.delete(ctx, i) })
+	pace("calm batches", calmTenants, func(i int) error { return r.send(ctx, &r.calm[i%calmTenants], i) })
+	pace("calm queries", r.CalmQueries, func(i int) error { return r.ask(ctx, &r.calm[i%calmTenants]) })
 	pacers.Wait()
 }
 
@@ -152,43 +176,43 @@ func (r *burstRun) note(kind string, due time.Time, err error) {
 }
 
 // insist gives up after a minute.
-func (r *burstRun) insist(ctx context.Context, request cluster.Request) (cluster.Reply, error) {
+func (r *burstRun) insist(ctx context.Context, t *burstTenant, request cluster.Request) (cluster.Reply, error) {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
-	request.Method, request.Token, request.Key = http.MethodPost, r.token, fmt.Sprint(r.keys.Add(1))
+	request.Method, request.Token, request.Key = http.MethodPost, t.token, fmt.Sprint(r.keys.Add(1))
 	return r.client.Insist(ctx, &request, time.Now())
 }
 
-func (r *burstRun) send(ctx context.Context, i int) error {
+func (r *burstRun) send(ctx context.Context, t *burstTenant, i int) error {
 	const event = `{"user_id": %d, "service": "cart", "duration_ms": %d}` + "\n"
 	body := fmt.Sprintf(event, i%doomedUsers, i) + strings.Repeat(fmt.Sprintf(event, -1-i, i), keptRows)
 	if r.Expiring {
 		body = fmt.Sprintf(`{"time": %d, %s`, time.Now().Add(-burstRetention).Unix()+int64(i%60), body[1:])
 	}
-	r.sent.Add(1)
-	reply, err := r.insist(ctx, cluster.Request{Path: burstPath + "/events", Type: "application/x-ndjson", Body: []byte(body)})
+	t.sent.Add(1)
+	reply, err := r.insist(ctx, t, cluster.Request{Path: burstPath + "/events", Type: "application/x-ndjson", Body: []byte(body)})
 	if err == nil {
-		r.saved.Add(1)
+		t.saved.Add(1)
 	} else if !reply.Unsure {
-		r.sent.Add(-1)
+		t.sent.Add(-1)
 	}
 	return errors.Join(reply.Refusal, err)
 }
 
 func (r *burstRun) delete(ctx context.Context, i int) error {
-	reply, err := r.insist(ctx, cluster.Request{Path: burstPath + "/deletes", Body: fmt.Appendf(nil, `{"where": "user_id = %d"}`, i%doomedUsers)})
+	reply, err := r.insist(ctx, &r.wide, cluster.Request{Path: burstPath + "/deletes", Body: fmt.Appendf(nil, `{"where": "user_id = %d"}`, i%doomedUsers)})
 	return errors.Join(reply.Refusal, err)
 }
 
 // ask checks that the answer has every batch that was acknowledged before it, and only whole batches that were sent.
-func (r *burstRun) ask(ctx context.Context, _ int) error {
-	least := r.saved.Load()
-	reply, err := r.client.Call(ctx, &cluster.Request{Method: http.MethodPost, Path: "/v1/query", Token: r.token, Body: []byte(burstQuery)})
+func (r *burstRun) ask(ctx context.Context, t *burstTenant) error {
+	least := t.saved.Load()
+	reply, err := r.client.Call(ctx, &cluster.Request{Method: http.MethodPost, Path: "/v1/query", Token: t.token, Body: []byte(burstQuery)})
 	var answer struct{ Rows [1][1]int64 }
 	if err == nil {
 		err = json.Unmarshal(reply.Body, &answer)
 	}
-	if rows, most := answer.Rows[0][0], r.sent.Load(); err == nil && (rows%keptRows != 0 || rows < least*keptRows || rows > most*keptRows) {
+	if rows, most := answer.Rows[0][0], t.sent.Load(); err == nil && (rows%keptRows != 0 || rows < least*keptRows || rows > most*keptRows) {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		r.mistake = fmt.Errorf("wrong answer: %d rows, from %d to %d batches", rows, least, most)
@@ -199,7 +223,7 @@ func (r *burstRun) ask(ctx context.Context, _ int) error {
 func (r *burstRun) report(grown time.Duration) {
 	verdict := map[bool]string{true: "held", false: "MISSED"}
 	fmt.Printf("%-6s %d partitions within %v: %.1f s\n", verdict[grown > 0 && grown <= growWithin], r.Partitions, growWithin, grown.Seconds())
-	for _, kind := range []string{"batches", "queries", "deletes"} {
+	for _, kind := range []string{"batches", "wide queries", "deletes", "calm batches", "calm queries"} {
 		waits := []time.Duration{0}
 		for _, t := range r.tries[kind] {
 			if t.served {
@@ -211,7 +235,7 @@ func (r *burstRun) report(grown time.Duration) {
 		fmt.Printf("%-6s 99%% of %s served: %d of %d, p50 %.2f s, p99 %.2f s\n",
 			verdict[float64(served) >= leastServed*float64(all)], kind, served, all, waits[served/2].Seconds(), waits[served*99/100].Seconds())
 	}
-	stalest := freshness(r.tries["queries"])
+	stalest := freshness(r.tries["wide queries"])
 	fmt.Printf("%-6s every event queryable within %v: %.1f s\n", verdict[stalest <= freshWithin], freshWithin, stalest.Seconds())
 }
 

@@ -37,7 +37,7 @@ func (l *Ledger) expect(ctx context.Context, r *Read) ([]row, error) {
 	s := newScan(&r.Query, r.Answer.Now)
 	deleted := map[Shard]*matcher{}
 	for i := range l.writes {
-		w := &l.writes[i]
+		w := l.write(i)
 		if w.Outcome == Unknown && !w.Sent.After(r.Returned) {
 			return nil, ErrUndecided
 		}
@@ -53,13 +53,13 @@ func (l *Ledger) expect(ctx context.Context, r *Read) ([]row, error) {
 		if e, ok := r.Answer.Expired[shard]; ok && pos < e.Position {
 			from = max(from, ceilMilli(e.Before))
 		}
-		if from > w.Batch.End && (w.Batch.Latest() < from || w.latest() < from) {
+		if from > w.Batch.End && (w.Batch.Latest() < from || l.latestOf(i) < from) {
 			continue
 		}
 		if deleted[shard] == nil {
 			deleted[shard] = l.deletesThrough(shard, reported)
 		}
-		s.add(w, from, deleted[shard])
+		s.add(&w, from, deleted[shard])
 	}
 	return s.rows(), nil
 }

@@ -43,9 +43,6 @@ type Write struct {
 	Sent, Acked time.Time
 	Outcome     Outcome
 	Receipt     Receipt
-
-	// latest gives the time of the batch's last event, so that a short window need not go through all earlier batches.
-	latest func() int64
 }
 
 // A Delete is one delete over all its tries.
@@ -89,18 +86,22 @@ type Ledger struct {
 	Retention time.Duration
 
 	mu      sync.Mutex
-	writes  []Write
+	tenant  *workload.Tenant
+	writes  []packedWrite
 	deletes []Delete
 	reads   []*Read
 }
 
 // AddWrite records a batch.
 func (l *Ledger) AddWrite(w Write) {
-	batch := w.Batch
-	w.latest = sync.OnceValue(func() int64 { return latestEvent(batch) })
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.writes = append(l.writes, w)
+	if l.tenant == nil {
+		l.tenant = w.Batch.Tenant
+	} else if l.tenant.Name != w.Batch.Tenant.Name {
+		panic("a ledger's batches must be of one tenant")
+	}
+	l.writes = append(l.writes, pack(w))
 }
 
 // AddDelete records a delete.
@@ -114,7 +115,11 @@ func (l *Ledger) AddDelete(d Delete) {
 func (l *Ledger) Sent() ([]Write, []Delete) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.writes, l.deletes
+	writes := make([]Write, len(l.writes))
+	for i := range writes {
+		writes[i] = l.write(i)
+	}
+	return writes, l.deletes
 }
 
 // AddRead records an answer for CheckPositions.

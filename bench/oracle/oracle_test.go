@@ -60,7 +60,8 @@ func answerFrom(t *testing.T, l *Ledger, r *Read) {
 func TestSumsMatchArbitraryPrecision(t *testing.T) {
 	l := history()
 	count, sum := 0, new(big.Rat)
-	for i, w := range l.writes {
+	for i := range l.writes {
+		w := l.write(i)
 		for row := range w.Batch.Rows {
 			var e workload.Event
 			w.Batch.Event(row, &e)
@@ -92,8 +93,8 @@ func TestFaultySystemsAreCaught(t *testing.T) {
 	faults := map[string]func(*Ledger, *Read){
 		"a lost batch":               func(l *Ledger, _ *Read) { l.writes = l.writes[1:] },
 		"a doubled batch":            func(l *Ledger, _ *Read) { l.writes = append(l.writes, l.writes[7]) },
-		"a lost event":               func(l *Ledger, _ *Read) { l.writes[7].Batch.Rows-- },
-		"other events":               func(l *Ledger, _ *Read) { l.writes[7].Batch.Seq += 100 },
+		"a lost event":               func(l *Ledger, _ *Read) { l.writes[7].rows-- },
+		"other events":               func(l *Ledger, _ *Read) { l.writes[7].seq += 100 },
 		"deleted events return":      func(l *Ledger, _ *Read) { l.deletes = nil },
 		"a delete hits later events": func(l *Ledger, _ *Read) { l.deletes[0].Positions[1] = 65 },
 		"expired events return":      func(_ *Ledger, r *Read) { r.Answer.Expired = nil },
@@ -144,7 +145,7 @@ func TestAWrongResultOfEveryKindIsCaught(t *testing.T) {
 
 func TestAnUnknownOutcomeLeavesAnswersUndecided(t *testing.T) {
 	l := history()
-	l.writes[7].Outcome = Unknown
+	l.writes[7].outcome = Unknown
 	if err := l.CheckRows(t.Context(), read(workload.Total(), 10)); !errors.Is(err, ErrUndecided) {
 		t.Errorf("got %v", err)
 	}
@@ -180,7 +181,7 @@ func BenchmarkExpect(b *testing.B) {
 					b.Fatal(err)
 				}
 			}
-			b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(l.writes)*l.writes[0].Batch.Rows), "ns/event")
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(l.writes)*l.write(0).Batch.Rows), "ns/event")
 		})
 	}
 }

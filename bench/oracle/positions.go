@@ -2,7 +2,9 @@ package oracle
 
 import (
 	"fmt"
+	"maps"
 	"slices"
+	"sort"
 	"time"
 )
 
@@ -61,17 +63,35 @@ func (l *Ledger) appendMoments(moments []moment) []moment {
 	for _, r := range l.reads {
 		moments = append(moments, moment{at: r.Returned, ledger: l, heard: r})
 	}
-	for _, w := range l.writes {
-		if w.Outcome == Saved {
-			moments = append(moments, moment{at: w.Acked, ledger: l, shard: w.Receipt.Shard, pos: w.Receipt.Position})
-		}
-	}
+	moments = append(moments, l.acknowledgements()...)
 	for _, d := range l.deletes {
 		for shard, pos := range d.Positions {
 			moments = append(moments, moment{at: d.Acked, ledger: l, shard: shard, pos: pos})
 		}
 	}
 	return moments
+}
+
+// acknowledgements returns only those that matter: the highest of each shard between two queries.
+func (l *Ledger) acknowledgements() []moment {
+	type stretch struct {
+		nextQuery int
+		shard     Shard
+	}
+	var asked []time.Time
+	for _, r := range l.reads {
+		asked = append(asked, r.Sent)
+	}
+	slices.SortFunc(asked, time.Time.Compare)
+	highest := map[stretch]moment{}
+	for i := range l.writes {
+		w := l.write(i)
+		in := stretch{sort.Search(len(asked), func(n int) bool { return asked[n].After(w.Acked) }), w.Receipt.Shard}
+		if known, ok := highest[in]; w.Outcome == Saved && (!ok || w.Receipt.Position > known.pos) {
+			highest[in] = moment{at: w.Acked, ledger: l, shard: in.shard, pos: w.Receipt.Position}
+		}
+	}
+	return slices.Collect(maps.Values(highest))
 }
 
 func (l *Ledger) checkRead(r *Read, acked, reported map[Shard]Position, expired map[Shard]Expiry) error {
@@ -107,8 +127,8 @@ func (l *Ledger) checkRead(r *Read, acked, reported map[Shard]Position, expired 
 // dataset that shrinks may stop listing a shard once it is empty.
 func (l *Ledger) mustList(shard Shard, r *Read) bool {
 	for i := range l.writes {
-		w := &l.writes[i]
-		if w.Outcome == Saved && w.Receipt.Shard == shard && w.Acked.Before(r.Sent) && l.survives(w, r.Returned) {
+		w := l.write(i)
+		if w.Outcome == Saved && w.Receipt.Shard == shard && w.Acked.Before(r.Sent) && l.survives(&w, r.Returned) {
 			return true
 		}
 	}

@@ -11,17 +11,18 @@ import (
 
 // The kinds of disturbance, and what their Target is.
 const (
-	Kill     = "kill"      // a role, a node's name, or "all-" and a role
-	KillCold = "kill-cold" // likewise, and the cluster's files leave the page cache
-	Pause    = "pause"     // likewise
-	Mark     = "mark"      // a label for a fault that something else injects
-	Burst    = "burst"     // the rank of the tenant that jumps 50x; the median one by default
-	Monster  = "monster"   // the rank of the tenant that asks; the largest by default
-	Overload = "overload"  // the factor on every tenant's events; 2 by default
-	Starve   = "starve"    // what the cores are divided by; 4 by default
-	Crowd    = "crowd"     // the rank of the tenant on which 30 people open new dashboards; the largest by default
-	Incident = "incident"  // a burst and a crowd at once; the fifth tenant by default
-	Ramp     = "ramp"      // the factor to which every tenant's events rise evenly; 4 by default
+	Kill        = "kill"         // a role, a node's name, or "all-" and a role
+	KillCold    = "kill-cold"    // likewise, and the cluster's files leave the page cache
+	Pause       = "pause"        // likewise
+	Mark        = "mark"         // a label for a fault that something else injects
+	Burst       = "burst"        // the rank of the tenant that jumps 50x; the median one by default
+	Monster     = "monster"      // the rank of the tenant that asks; the largest by default
+	Overload    = "overload"     // the factor on every tenant's events; 2 by default
+	Starve      = "starve"       // what the cores are divided by; 4 by default
+	Crowd       = "crowd"        // the rank of the tenant on which 30 people open new dashboards; the largest by default
+	ScopedCrowd = "scoped-crowd" // likewise, but each of them filters by a service or a host
+	Incident    = "incident"     // a burst and a crowd at once; the fifth tenant by default
+	Ramp        = "ramp"         // the factor to which every tenant's events rise evenly; 4 by default
 
 	// These need several hosts, and have no Target.
 	Restart  = "restart" // each host in turn
@@ -44,7 +45,7 @@ type Disturbance struct {
 	For    int    `json:"for"`
 }
 
-var disturbanceSyntax = regexp.MustCompile(`^(kill|kill-cold|pause|mark|burst|monster|overload|starve|crowd|incident|ramp|restart|add|drain|slow|outage|give-zones|kill-zone|cut-zone|lose-zone)(?::([\w.-]+))?@(\w+)(?:\+(\w+))?$`)
+var disturbanceSyntax = regexp.MustCompile(`^(kill|kill-cold|pause|mark|burst|monster|overload|starve|crowd|scoped-crowd|incident|ramp|restart|add|drain|slow|outage|give-zones|kill-zone|cut-zone|lose-zone)(?::([\w.-]+))?@(\w+)(?:\+(\w+))?$`)
 
 // ParseDisturbance reads KIND[:TARGET]@AT[+FOR], such as "pause:log@1m+20s". FOR is 30s by default.
 func ParseDisturbance(text string) (Disturbance, error) {

@@ -13,6 +13,8 @@ const (
 	refuseWithin = 2 * time.Second
 	// From crowdConverges seconds on, crowdShare of a crowd's panels must be answered within crowdWait.
 	crowdConverges, crowdShare, crowdWait = 30, 0.9, 10 * time.Second
+	// Of a scoped crowd's panels, from the first on, scopedShare must be answered within scopedWait.
+	scopedShare, scopedWait = 0.85, time.Second
 	// On a rising load, the limits must hold until the cores are leastBusy.
 	leastBusy = 0.75
 )
@@ -50,6 +52,13 @@ func (r *Result) judgeRefusals(d Disturbance) []Verdict {
 
 func (r *Result) judgeCrowd(d Disturbance) Verdict {
 	all, converged := r.waits(between(d.At, d.At+d.For))[CrowdPanel], r.waits(between(d.At+crowdConverges, d.At+d.For))[CrowdPanel]
+	if d.Kind == ScopedCrowd {
+		return Verdict{
+			fmt.Sprintf("%s panels p%.0f<=%s", d, 100*scopedShare, short(scopedWait)),
+			fmt.Sprintf("%d of %d, p%.0f %s", all.within(scopedWait), all.count(), 100*scopedShare, short(all.quantile(scopedShare))),
+			heldIf(all.share(scopedWait) >= scopedShare),
+		}
+	}
 	v := Verdict{
 		Limit: fmt.Sprintf("%s panels p%.0f<=%s from %ds on", d, 100*crowdShare, short(crowdWait), crowdConverges),
 		Measured: fmt.Sprintf("%d of %d, p90 %s; in all %d of %d answered", converged.within(crowdWait), converged.count(), short(converged.quantile(crowdShare)),

@@ -43,10 +43,10 @@ var waitLimits = []waitLimit{
 	{LongPanel, 0.99, longPanelWait},
 	{FirstTime, 0.5, time.Second},
 	{FirstTime, 0.99, 10 * time.Second},
-	{Ack, 0.99, 500 * time.Millisecond},
+	{Ack, 0.99, ackWait},
 }
 
-const leastAnswered = 0.999
+const leastAnswered, ackWait = 0.999, 500 * time.Millisecond
 
 // A selection picks requests by when they were due, in seconds after the warm-up, and by tenant.
 type selection func(second int, cohort Cohort) bool
@@ -132,8 +132,11 @@ func (r *Result) Judge() []Verdict {
 			verdicts = append(verdicts, r.judgeIsolation(d))
 		case Overload, Starve:
 			verdicts = append(verdicts, r.judgeOverload(d))
+			if d.Kind == Overload {
+				verdicts = append(verdicts, r.judgeGoodput(d), r.judgeElections(d))
+			}
 			verdicts = append(verdicts, r.judgeRefusals(d)...)
-		case Crowd, Incident:
+		case Crowd, ScopedCrowd, Incident:
 			verdicts = append(verdicts, r.judgeIsolation(d), r.judgeCrowd(d), r.judgeRecovery(d, d.At+d.For))
 			verdicts = append(verdicts, r.judgeRefusals(d)...)
 		case Ramp:
@@ -224,10 +227,7 @@ func (r *Result) classRecovery(l waitLimit, from, end int) string {
 
 func (r *Result) judgeOverload(d Disturbance) Verdict {
 	v := r.judgeRecovery(d, d.At+d.For)
-	var events int64
-	for _, s := range r.Seconds[r.Plan.Warmup+d.At:][:d.For] {
-		events += s.Events
-	}
+	events := r.events(d.At, d.At+d.For)
 	during := r.waits(between(d.At, d.At+d.For))
 	v.Measured += fmt.Sprintf(" after it; in it %s/s saved, %.0f%% of batches refused", Count(float64(events)/float64(max(1, d.For))),
 		100*float64(during[Ack][Never])/float64(max(1, during[Ack].count())))

@@ -104,9 +104,13 @@ func (u Usage) memory() (total float64) {
 }
 
 // events returns how many events were due in some seconds after the warm-up, and acknowledged.
-func (r *Result) events(from, to int) (total int64) {
-	for _, s := range r.Seconds[r.Plan.Warmup+from : r.Plan.Warmup+to] {
-		total += s.Events
+func (r *Result) events(from, to int) int64 {
+	return r.sum(from, to, func(s *Second) int64 { return s.Events })
+}
+
+func (r *Result) sum(from, to int, of func(*Second) int64) (total int64) {
+	for second := from; second < to; second++ {
+		total += of(&r.Seconds[r.Plan.Warmup+second])
 	}
 	return total
 }

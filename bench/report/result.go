@@ -119,6 +119,8 @@ type Result struct {
 	Checks      Checks   `json:"checks"`
 	// Weeks is set in a run that has tenants with long histories beside the others.
 	Weeks *Weeks `json:"weeks,omitempty"`
+	// PlannedBatches is how many the producers send in a second while nothing disturbs them.
+	PlannedBatches float64 `json:"planned_batches"`
 	// UnknownRules counts the times that a real rule went unknown after the warm-up.
 	UnknownRules int `json:"unknown_rules"`
 	// Volumes is of the queries that were answered after the warm-up.
@@ -128,15 +130,20 @@ type Result struct {
 	Skipped      []Disturbance      `json:"skipped"` // faults that could not be injected
 	Slowest      [classes][]Slow    `json:"slowest"` // of the queries that the limits apply to
 	Notes        []string           `json:"notes"`
-	GeneratorCPU float64            `json:"generator_cpu_seconds"` // in warm-up and run, as are the next two
+	GeneratorCPU float64            `json:"generator_cpu_seconds"` // in warm-up and run, as are the next three
+	SentBatches  int64              `json:"sent_batches"`
 	SentEvents   int64              `json:"sent_events"`
 	SentBytes    int64              `json:"sent_bytes"`
 }
 
 // A Second holds the requests that were due in it.
 type Second struct {
-	Waits  [classes][cohorts]Histogram `json:"waits"`
-	Events int64                       `json:"events"` // that were acknowledged, sooner or later
+	Waits   [classes][cohorts]Histogram `json:"waits"`
+	Events  int64                       `json:"events"`  // that were acknowledged, sooner or later
+	Batches int64                       `json:"batches"` // likewise
+	// Goodput is the events that were acknowledged in this second, and Retries the batches sent again in it, whenever they were due.
+	Goodput int64 `json:"goodput"`
+	Retries int64 `json:"retries,omitempty"`
 	// Dropped counts the tries that a node took and never answered, over a disturbance of hosts that began now.
 	Dropped int64 `json:"dropped,omitempty"`
 }
@@ -253,6 +260,8 @@ func (r *Result) Merge(o *Result) error {
 	r.HistoryRows += o.HistoryRows
 	r.FinalRows += o.FinalRows
 	r.GeneratorCPU += o.GeneratorCPU
+	r.PlannedBatches += o.PlannedBatches
+	r.SentBatches += o.SentBatches
 	r.SentEvents += o.SentEvents
 	r.SentBytes += o.SentBytes
 	return nil
@@ -265,6 +274,9 @@ func (l *Level) Add(o Level) {
 
 func (s *Second) merge(o *Second) {
 	s.Events += o.Events
+	s.Batches += o.Batches
+	s.Goodput += o.Goodput
+	s.Retries += o.Retries
 	s.Dropped += o.Dropped
 	for class := range o.Waits {
 		for cohort, h := range o.Waits[class] {

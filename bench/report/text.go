@@ -119,10 +119,15 @@ func (r *Result) costs() string {
 	fmt.Fprintf(&b, "; generator %.2f us/event, lag p99 %s; bytes/event: %.1f sent, %.1f stored (one copy)\n",
 		r.GeneratorCPU*1e6/sent, short(r.waits(between(0, r.Plan.Duration))[Lag].quantile(0.99)),
 		float64(r.SentBytes)/sent, float64(r.Final.Bytes)/float64(max(1, r.FinalRows)))
+	batches := float64(r.sum(0, r.Plan.Duration, func(s *Second) int64 { return s.Batches }))
+	fmt.Fprintf(&b, "batches/s: %s planned, %s saved; us/batch: generator %.0f",
+		Count(r.PlannedBatches), Count(batches/float64(r.Plan.Duration)), r.GeneratorCPU*1e6/float64(max(1, r.SentBatches)))
 	if len(r.Usage) < 2 {
-		return b.String()
+		return b.String() + "\n"
 	}
 	first, last := r.Usage[0], r.Usage[len(r.Usage)-1]
+	writing := last.CPUSeconds() - first.CPUSeconds() - (last.Roles["query"].CPUSeconds - first.Roles["query"].CPUSeconds)
+	fmt.Fprintf(&b, ", write path %.0f\n", 1e6*writing/max(batches, 1))
 	events := float64(r.events(first.Second, last.Second))
 	var cpu, peak float64
 	var byRole, peaks []string

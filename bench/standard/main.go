@@ -10,7 +10,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/signal"
-	"runtime/debug"
 	"slices"
 	"strconv"
 	"strings"
@@ -49,9 +48,10 @@ type runCommand struct {
 	Backfilled  string        `type:"existingfile" help:"The record from bench/backfill. Run only its tenant, with --long-retention, and add to the record."`
 	Whale       bool          `help:"One tenant sends all of the rate. Each minute it deletes a user and opens a new dashboard."`
 	Varied      bool          `help:"Tenants have field names of their own and free text. A third of the queries have patterns or many values, and half of the events come as OTLP."`
+	Idle        bool          `help:"Send no load. Report how long the set-up took, the elections, and the cores that the idle cluster uses."`
 	WithoutHuge bool          `help:"Leave out the first-time queries past a billion rows, to tell what they cost."`
 	RealRules   int           `help:"Also give each tenant so many rules that the cluster evaluates every 10 s, and time their webhooks."`
-	Disturb     []string      `placeholder:"KIND[:TARGET]@AT[+FOR]" help:"kill:ROLE, kill:all-ROLE, kill-cold:ROLE, pause:ROLE, burst[:RANK], monster[:RANK], crowd[:RANK], incident[:RANK], overload[:FACTOR], ramp[:FACTOR], or mark for a fault made elsewhere. With --hosts also restart, add, drain, slow and outage. AT counts from the end of the warm-up."`
+	Disturb     []string      `placeholder:"KIND[:TARGET]@AT[+FOR]" help:"kill:ROLE, kill:all-ROLE, kill-cold:ROLE, pause:ROLE, burst[:RANK], monster[:RANK], crowd[:RANK], scoped-crowd[:RANK], incident[:RANK], overload[:FACTOR], ramp[:FACTOR], or mark for a fault made elsewhere. With --hosts also restart, add, drain, slow and outage. AT counts from the end of the warm-up."`
 	output
 
 	Cluster   string   `group:"Cluster" type:"existingfile" help:"The cluster.json of a running cluster. Without it, one is started."`
@@ -89,6 +89,8 @@ func (c *runCommand) Validate() error {
 	switch {
 	case c.Rate < 1 || c.Duration < time.Second || c.Warmup < 0 || c.HistorySpan <= 0 || c.EventScale <= 0 || c.QueryScale < 0 || c.Dense < 0 || c.Rules < 0 || c.RealRules < 0:
 		return errors.New("rates and times must be positive")
+	case c.Idle && (c.JSON != "" || len(c.Disturb) > 0):
+		return errors.New("--idle takes neither --json nor --disturb")
 	case c.Slice < 0 || c.Slice >= c.Generators:
 		return errors.New("--slice must be below --generators")
 	case c.Generators > 1 && (c.Seed == 0 || c.StartAt == 0 || c.Cluster == ""):
@@ -145,6 +147,7 @@ func (c *runCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	began := time.Now()
 	target, stop, err := c.reach(ctx)
 	if err != nil {
 		return err
@@ -152,6 +155,14 @@ func (c *runCommand) Run(ctx context.Context) error {
 	defer stop()
 	if err := cluster.PinSelf(c.GenCores); err != nil {
 		return err
+	}
+	if c.Idle {
+		idle, err := driver.RunIdle(ctx, target, cfg, began)
+		if err != nil {
+			return err
+		}
+		fmt.Print(idle.Summary())
+		return c.enforce(idle.Judge())
 	}
 	result, err := driver.Run(ctx, target, cfg)
 	if err != nil {
@@ -203,7 +214,11 @@ func (o *output) show(r *report.Result) error {
 	if r.Checks.Wrong > 0 {
 		return errors.New("some answers were wrong")
 	}
-	for _, v := range r.Judge() {
+	return o.enforce(r.Judge())
+}
+
+func (o *output) enforce(verdicts []report.Verdict) error {
+	for _, v := range verdicts {
 		if o.Strict && v.Status != report.Held {
 			return errors.New("not every limit held")
 		}
@@ -217,9 +232,9 @@ func main() {
 		Merge mergeCommand `cmd:"" help:"Merge and judge the results of several generators."`
 	}
 	log.SetFlags(log.Ltime)
-	debug.SetGCPercent(400) // the generator's own collections would show up as waits
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
+	go driver.PaceCollector(ctx)
 	command := kong.Parse(&cli, kong.Description("The standard load, with its answers checked and its limits judged."),
 		kong.BindTo(ctx, (*context.Context)(nil)))
 	command.FatalIfErrorf(command.Run())

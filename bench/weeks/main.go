@@ -103,6 +103,7 @@ func (c *runCommand) measure(ctx context.Context) (*report.Result, error) {
 		return nil, err
 	}
 	debug.FreeOSMemory() // The page cache needs what the merges took.
+	go driver.PaceCollector(ctx)
 	return driver.Run(ctx, target, c.config(histories))
 }
 

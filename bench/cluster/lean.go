@@ -1,0 +1,103 @@
+package cluster
+
+import (
+	"context"
+	"crypto/tls"
+	"math"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/valyala/fasthttp"
+
+	"github.com/lanternwatch/shardlog/client/affinity"
+)
+
+// leanHeaders are those that the reply to a lean request keeps.
+var leanHeaders = []string{affinity.Header, "Retry-After", "Shardlog-Shard", "Shardlog-Position"}
+
+// A leanPool sends lean requests to one node. It uses fasthttp, which reads and writes in the caller's
+// goroutine, where net/http wakes two more for each request (journal/benchmark.md).
+type leanPool struct {
+	ctx    context.Context // ends all dialling
+	client fasthttp.HostClient
+
+	// fasthttp can't cancel a call, so calls are ended by closing their connections.
+	mu   sync.Mutex
+	open map[*leanConn]struct{}
+}
+
+type leanConn struct {
+	net.Conn
+	pool *leanPool
+}
+
+func newLeanPool(ctx context.Context, url string, config *tls.Config) *leanPool {
+	scheme, address, _ := strings.Cut(url, "://")
+	p := &leanPool{ctx: ctx, open: map[*leanConn]struct{}{}}
+	p.client = fasthttp.HostClient{
+		Addr: address, IsTLS: scheme == "https", TLSConfig: config, Dial: p.dial,
+		MaxConns: math.MaxInt, MaxIdleConnDuration: 10 * time.Second, WriteBufferSize: writeBufferBytes,
+		NoDefaultUserAgentHeader: true, DisablePathNormalizing: true,
+		MaxIdemponentCallAttempts: 1, // a retry inside fasthttp would hide a try of unknown outcome
+	}
+	context.AfterFunc(ctx, p.abandon)
+	return p
+}
+
+func (p *leanPool) dial(address string) (net.Conn, error) {
+	conn, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(p.ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	c := &leanConn{conn, p}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.open[c] = struct{}{}
+	return c, nil
+}
+
+func (c *leanConn) Close() error {
+	c.pool.mu.Lock()
+	delete(c.pool.open, c)
+	c.pool.mu.Unlock()
+	return c.Conn.Close()
+}
+
+// abandon ends the calls that wait for the node.
+func (p *leanPool) abandon() {
+	p.client.CloseIdleConnections()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for c := range p.open {
+		c.Conn.Close()
+	}
+}
+
+// exchange makes one try, which ends at ctx's deadline but not if ctx is cancelled.
+func (p *leanPool) exchange(ctx context.Context, url string, r *Request) (Reply, error) {
+	req, resp := fasthttp.AcquireRequest(), fasthttp.AcquireResponse()
+	defer fasthttp.ReleaseRequest(req)
+	defer fasthttp.ReleaseResponse(resp)
+	req.Header.SetMethod(r.Method)
+	req.SetRequestURI(url + r.Path)
+	r.setHeaders(req.Header.Set)
+	req.SetBodyRaw(r.Body)
+	if deadline, ok := ctx.Deadline(); ok {
+		req.SetTimeout(max(time.Until(deadline), 1))
+	}
+	if err := p.client.Do(req, resp); err != nil {
+		p.client.CloseIdleConnections() // fasthttp does not notice when a node closes those.
+		return Reply{}, err
+	}
+	header := http.Header{}
+	for _, name := range leanHeaders {
+		if value := resp.Header.Peek(name); len(value) > 0 {
+			header[name] = []string{string(value)}
+		}
+	}
+	return replyOf(resp.StatusCode(), header, slices.Clone(resp.Body()))
+}
