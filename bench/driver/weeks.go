@@ -82,10 +82,11 @@ func (d *driver) prepareWeeks(ctx context.Context) error {
 			return errors.Join(p.deleteUser(ctx, t, workload.Erasure(t.Rand("lone delete"))), p.show(ctx, t, slices.Concat(served, unserved)))
 		}},
 	} {
-		if *probe.cost, err = p.measure(ctx, probe.act); err != nil {
+		*probe.cost, err = p.measure(ctx, probe.act)
+		if err != nil {
 			return fmt.Errorf("measuring %s: %w", probe.name, err)
 		}
-		d.Logf("%s: %+v", probe.name, *probe.cost)
+		d.Logf("%s: %.2f CPU-s and %sB, in %.0f s", probe.name, probe.cost.CPU, report.Count(probe.cost.Bytes), probe.cost.Seconds)
 	}
 	return nil
 }

@@ -36,8 +36,12 @@ func unitsOf(h workload.History, rate float64, regrouped bool) (units []unit) {
 		}
 		from += periods
 	}
-	for ; from < h.Periods; from += periodsAtOnce {
-		units = append(units, unit{from, min(from+periodsAtOnce, h.Periods), false})
+	atOnce := periodsAtOnce
+	if regrouped { // The last few units must not keep one worker busy for long after the others have ended.
+		atOnce = min(max(1, int(regroupRows/periodRows)), periodsAtOnce)
+	}
+	for ; from < h.Periods; from += atOnce {
+		units = append(units, unit{from, min(from+atOnce, h.Periods), false})
 	}
 	return units
 }

@@ -85,7 +85,8 @@ func (b *burstCommand) Run(ctx context.Context) error {
 	}
 	for i := range r.calm {
 		t := &r.calm[i]
-		if t.token, err = r.client.NewTenant(ctx, fmt.Sprint("calm", i)); err != nil {
+		t.token, err = r.client.NewTenant(ctx, fmt.Sprint("calm", i))
+		if err != nil {
 			return err
 		}
 		if err := r.send(ctx, t, 0); err != nil {
