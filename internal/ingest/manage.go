@@ -37,7 +37,7 @@ func (n *Node) admitCall(ctx context.Context, t Tenant, name string) (shard.Data
 	if err != nil {
 		return id, err
 	}
-	if err := n.Take(t, quota.DefinitionChangesPerMinute, 1); err != nil {
+	if err := n.takeDatasetChange(ctx, t, id); err != nil {
 		return id, classify(n.datasets.Shed(ctx, id, err))
 	}
 	return id, nil
@@ -84,7 +84,7 @@ func (n *Node) Delete(ctx context.Context, t Tenant, d Deletion) (map[logtypes.S
 		Charge: func() (func(), error) {
 			return func() { n.Refund(t, quota.DeletesPerSecond, 1) }, n.Take(t, quota.DeletesPerSecond, 1)
 		},
-		ChargeRefusal: func() error { return n.Take(t, quota.DefinitionChangesPerMinute, 1) },
+		ChargeRefusal: func() error { return n.takeDatasetChange(ctx, t, id) },
 	})
 	return positions, classify(err)
 }

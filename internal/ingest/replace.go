@@ -5,7 +5,6 @@ import (
 	"context"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
-	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/writer"
 )
@@ -13,7 +12,7 @@ import (
 // replace saves a batch in place of all of its dataset's events.
 func (n *Node) replace(ctx context.Context, b *batch) (Receipt, error) {
 	// Its shard remembers it for an hour, as it does a change of settings.
-	if err := n.Take(b.tenant, quota.DefinitionChangesPerMinute, 1); err != nil {
+	if err := n.takeDatasetChange(ctx, b.tenant, b.dataset); err != nil {
 		return Receipt{}, err
 	}
 	block, err := n.build(ctx, []*batch{b})

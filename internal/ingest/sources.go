@@ -9,7 +9,6 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/idempotency"
-	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/writer"
 )
@@ -239,7 +238,7 @@ func (n *Node) ForgetSource(ctx context.Context, t Tenant, dataset, source strin
 	}
 	ctx, cancel := context.WithTimeout(ctx, manageTimeout)
 	defer cancel()
-	if err := n.Take(t, quota.DefinitionChangesPerMinute, 1); err != nil {
+	if err := n.takeDatasetChange(ctx, t, id); err != nil {
 		return classify(n.datasets.ShedForget(ctx, id, shard.SourceKey(source), err))
 	}
 	return classify(n.datasets.ForgetSource(ctx, id, shard.SourceKey(source)))

@@ -122,7 +122,7 @@ func (n *node) beIngest() error {
 	n.api.Alerts = n.alertStore(queryNodes)
 	n.watchQueryNodes(cfg.Server, queryNodes)
 	n.api.Alerts.Charge = func(t control.Tenant) error {
-		return role.Take(ingest.Tenant{ID: t.ID}, quota.DefinitionChangesPerMinute, 1)
+		return role.TakeDefinitionChange(context.Background(), ingest.Tenant{ID: t.ID}, n.layout().Directory(t.ID))
 	}
 	n.api.Writes, n.api.Intake = role, intake.New(role, n.memory/4, cfg.Ceiling, n.metrics)
 	return nil

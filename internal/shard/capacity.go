@@ -126,6 +126,8 @@ type ledgerEntry struct {
 	keysLapse time.Time
 	// claims is guarded by it too.
 	claims claimLoad
+	// calls is the number of entries in the shard's memory of calls.
+	calls atomic.Int64
 
 	countedAt logtypes.Time
 	// appliedAt is when the machine's state last moved, by this node's clock.
@@ -243,6 +245,7 @@ func (m *Machine) noteApplied(record Record, bytes int) {
 	if e == nil {
 		return
 	}
+	e.calls.Store(int64(m.calls.Len()))
 	if _, ok := record.(*Claim); ok { // which adds to no stock
 		bytes = 0
 	}
@@ -261,6 +264,7 @@ func (m *Machine) noteApplied(record Record, bytes int) {
 func (m *Machine) noteRestored() {
 	if m.entry != nil {
 		m.entry.appliedAt = time.Now()
+		m.entry.calls.Store(int64(m.calls.Len()))
 		m.recount()
 	}
 }

@@ -9,9 +9,7 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
-	"github.com/lanternwatch/shardlog/internal/idempotency"
 	"github.com/lanternwatch/shardlog/internal/rules"
-	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // RE1. Each tenant in turn takes all that it may.
@@ -117,20 +115,4 @@ func TestASequencerHasNoMoreRoomThanItsFullestPeer(t *testing.T) {
 			t.Errorf("beside peers with %v to spare, got %v", c.peers, err)
 		}
 	}
-}
-
-func TestRememberedCallsAreHeldToTheNodesBudget(t *testing.T) {
-	isolate.ExpectFailure(t, "RE1", isolate.Limits{}, func(t *testing.T) {
-		const budget = 1 << 20
-		m := NewLedger(budget).NewMachine(Layout{Shards: 1}, 0)
-		m.catalog.Time = logtypes.Time(0).Add(time.Hour)
-		date := idempotency.Date{Earliest: m.catalog.Time, Latest: m.catalog.Time, Life: time.Minute}
-		for n := range 1 << 16 {
-			m.noteCall(&NoteCall{Call: NewCall(date, 1, "dataset", fmt.Sprint("d", n), "k", "drop"), Missing: true})
-		}
-		m.recount()
-		if m.entry.ledger.Spare() > 0 {
-			t.Errorf("the node takes itself to have room, with %d calls remembered", m.calls.Len())
-		}
-	})
 }

@@ -129,6 +129,7 @@ var kinds = [256]kindInfo{
 	196: question[AskFieldBytes](),
 	197: question[AskCapacity](),
 	198: question[AskExpiry](),
+	244: question[AskCrowding](),
 }
 
 type kindInfo struct {

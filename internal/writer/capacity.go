@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
@@ -16,15 +17,25 @@ import (
 const (
 	// keysPerLook is how many keys a node saves for each time that it asks for room, while there is plenty.
 	keysPerLook = 256
-	// watchKeysFor is how long it asks for every block, once it has found a log node nearly full.
+	// watchKeysFor is how long it asks every time, once it has found a log node nearly full.
 	watchKeysFor = time.Minute
+	// crowdingTimeout bounds the question that a call may wait for.
+	crowdingTimeout = time.Second
 )
 
-// keyWatch spares the usual block a question.
+// keyWatch spares the usual block or call a question.
 type keyWatch struct {
 	keys  atomic.Int64
 	until atomic.Pointer[time.Time]
 }
+
+// looks counts some keys, and reports whether to ask for their room.
+func (w *keyWatch) looks(keys int64) bool {
+	until := w.until.Load()
+	return w.keys.Add(keys)%keysPerLook < keys || until != nil && !time.Now().After(*until)
+}
+
+func (w *keyWatch) noteNearlyFull() { w.until.Store(new(time.Now().Add(watchKeysFor))) }
 
 // IsRefusal reports whether Save has turned a block away for a quota, or for lack of room.
 // Nothing was saved then, but an earlier try under the same key may have been.
@@ -34,17 +45,27 @@ func IsRefusal(err error) bool {
 
 // admitKeys returns a shard.ErrNoCapacity unless the shard's log node has room for a block's keys.
 func (c *Client) admitKeys(ctx context.Context, tenant shard.TenantID, to logtypes.Shard, keys int64) error {
-	if c.Limits == nil || keys == 0 {
-		return nil
-	}
-	w := &c.keyWatch
-	looks := w.keys.Add(keys)%keysPerLook < keys
-	if until := w.until.Load(); !looks && (until == nil || time.Now().After(*until)) {
+	if c.Limits == nil || keys == 0 || !c.keyWatch.looks(keys) {
 		return nil
 	}
 	capacity := shard.Capacity(ctx, c.Log, to, tenant, shard.StockKeys)
 	if capacity.NodeIsNearlyFull() {
-		w.until.Store(new(time.Now().Add(watchKeysFor)))
+		c.keyWatch.noteNearlyFull()
 	}
 	return capacity.CheckNode(keys * shard.KeyBytes)
+}
+
+// Crowding returns that of a shard's log node, for a call that is about to be made. Without an answer there counts as being room.
+func (c *Client) Crowding(ctx context.Context, at logtypes.Shard) shard.Crowding {
+	if c.ClusterVersion() < version.V4 || !c.callWatch.looks(1) {
+		return 0
+	}
+	ctx, cancel := context.WithTimeout(ctx, crowdingTimeout)
+	defer cancel()
+	var q shard.AskCrowding
+	if _, err := shard.Ask(ctx, c.Log, at, &q); err != nil || q.Crowding == 0 {
+		return 0
+	}
+	c.callWatch.noteNearlyFull()
+	return q.Crowding
 }

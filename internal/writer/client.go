@@ -64,6 +64,7 @@ type Client struct {
 	started   time.Time
 	lastStamp atomic.Pointer[seenStamp]
 	keyWatch  keyWatch
+	callWatch keyWatch
 	filters   filterCache
 	// serial numbers the blobs that this client names, from a random start.
 	serial atomic.Uint32

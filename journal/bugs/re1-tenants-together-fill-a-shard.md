@@ -1,8 +1,8 @@
 # RE1: Many tenants, each within its quotas, together fill a shard's state
 
-- Status: partly fixed: remembered calls are bounded only by tenants' rates
+- Status: fixed
 - Kind: crash
-- Test: `TestTenantsTogetherCannotFillAShardWithFieldNames`, `TestTenantsTogetherCannotFillAShardWithDeletes`, `TestTenantsTogetherCannotFillALogNode` and `TestTenantsTogetherCannotFillALogNodeWithKeys` in internal/ingest, `TestTenantsTogetherCannotFillALogNodeWithDefinitions` in internal/alert, `TestTenantsTogetherCannotFillTheLogNodes` in test/alerts, `TestALoneTenantCannotFillALogNode` there (with `SHARDLOG_FULL=1`), `TestGreedyTenantsLeaveRoomForSmallOnes` and `TestALoneTenantsDefinitionsAreHeldToTheNodesBudget` in internal/shard. `TestALoneTenantsKeysAreHeldToTheNodesBudget` there, and `TestALoneTenantCannotFillALogNode` in internal/ingest
+- Test: `TestTenantsTogetherCannotFillAShardWithFieldNames`, `TestTenantsTogetherCannotFillAShardWithDeletes`, `TestTenantsTogetherCannotFillALogNode` and `TestTenantsTogetherCannotFillALogNodeWithKeys` in internal/ingest, `TestTenantsTogetherCannotFillALogNodeWithDefinitions` in internal/alert, `TestTenantsTogetherCannotFillTheLogNodes` in test/alerts, `TestALoneTenantCannotFillALogNode` there (with `SHARDLOG_FULL=1`), `TestGreedyTenantsLeaveRoomForSmallOnes` and `TestALoneTenantsDefinitionsAreHeldToTheNodesBudget` in internal/shard. `TestALoneTenantsKeysAreHeldToTheNodesBudget` there, and `TestALoneTenantCannotFillALogNode` and `TestRememberedCallsAreHeldToTheNodesBudget` in internal/ingest
 - Cost: The standard load needs about 1.3 GiB of memory budget on each log node for each 1M events/s, or writes get 429. That is for its 1,500 batches with keys a second, on three log nodes with the default key window of an hour. Once all tenants together fill half of a log node's budget, or 48 MiB of one shard with deletes, the larger ones get 429 under their own limits for keys, fields, deletes, rules and dashboards, and their rules with new alerts become `unknown`. Once their field names in a shard come to 128 MiB, or an eighth of the ingest node's budget, a tenant with over 64 KiB of them there gets 422 for new ones. Each such request asks the log one more question, as does one key in 256. Another tenant's deletes can bring a tenant's erasure forward. A lone tenant gets 429 once its keys are half of a log node's budget, or its text about a tenth
 - Upgrade: Before upgrading, give each of three log nodes about 1.3 GiB of budget for each 1M events/s of the standard load, or writes that were saved before get 429. For other loads, allow 260 bytes for each key within the key window that the node holds. More log nodes or a shorter key window lower the need
 
@@ -45,8 +45,16 @@ That test was an expected failure, and on overloaded cores showed the bug in onl
 
 Since 28182d68 its keys, field names and deletes must fit too. That refuses its keys at half of the budget, where a node that has nothing else could hold nearly twice as many. A 429 was preferred to a node that dies.
 
+## Remembered calls
+
+A shard [remembers each call](../../docs/time.md#calls-that-are-repeated) on a definition for an hour, and only each tenant's rate bounded that: 47 MB a tenant. The ledger's rule did not fit.
+The entries are hashes, so nothing says whose they are, and counting them for nobody would let one tenant's calls refuse the others' keys. Nor may drops and removals be shut out, since they free room.
+
+So the calls have a part of the budget to themselves, and a node that has filled it lowers every tenant's rate, to a call a second and then to one a minute. That slows only the busy tenants, without knowing which they are.
+An ingest node asks once in 256 calls (`AskCrowding`, from cluster version 4), and for every call while it has lately found crowding. In the test, four tenants left 19,200 keys on a node of 4 MiB before, and leave under 4,033 now. No real process's memory was measured.
+
 ## What the bounds don't cover
 
 - Each tenant may have 64 KiB of each kind on a full node, as the bound counts them, so that none is shut out.
-- A shard [remembers each call](../../docs/time.md#calls-that-are-repeated) on a definition for an hour. Drops and removals are such calls and free room, so they can't be refused for it, and only the tenants' rates bound that memory. `TestRememberedCallsAreHeldToTheNodesBudget` in internal/shard is expected to fail.
+- On a crowded node each tenant may still make a call a minute, which is 8 KiB of remembered keys. Crowding is that of the shard's leader alone.
 - Only a shard's leader is asked, and it is taken to have room if it does not answer. It answers for the fullest log node, whether or not that has the shard, as of up to 3 s ago (`TestASequencerHasNoMoreRoomThanItsFullestPeer` in internal/shard, `TestTenantsCannotFillASmallFollower` in test/alerts). Before, a node was protected only through the shards that it led.

@@ -17,3 +17,8 @@ A shard keeps about 700 bytes of each dataset that has lain on it, to tell late 
 ## Fix
 
 The quota `partitions_used` bounds those entries, at about 180 MB over all shards. They are still not forgotten: that needs a floor for versions in each shard, and a mistake there would let a late record bring dropped events back.
+
+## Measured again
+
+The reproduction failed once, at 28 MiB for 140 datasets of 256 partitions, which is 820 bytes an entry. Its limit is 25 MiB however many datasets the run gets through, and 140 at 700 bytes come to 24. Another run had 17 MiB for 100, or 700 bytes each.
+An entry is a `shard.Dataset` of 568 bytes, as in c1638c7, and its place in a map. So the bound above still holds, to within a fifth. A short form for dropped datasets would save over half, and was not built: 44 places go through a catalog's datasets.
