@@ -106,11 +106,13 @@ func (h *Header) readMarks(rows Span, get Get) (*Column, error) {
 	return decoded[0].Slice(Span{rows.From - first, rows.To - first}, decoded[1]), nil
 }
 
-// A MarkFilter tells which marks a block can't have. It takes about 4 bytes for each distinct mark, and lets fewer than one
-// in ten million others pass. A Bloom filter is a third of that size, but would let some event of almost every batch pass.
+// A MarkFilter tells which marks a block can't have. It takes 6 or 7 bytes for each distinct mark, and lets about one in a
+// billion others pass. A Bloom filter alone is far smaller, but would let some event of almost every batch pass.
 type MarkFilter struct {
-	// A mark's first bits pick a bucket, which is tags[starts[bucket]:starts[bucket+1]].
+	// A mark's first bits pick a bucket. That has a word of Bloom filter, which turns most
+	// marks away with one read, and behind it the tags[starts[bucket]:starts[bucket+1]].
 	shift  uint8
+	words  []uint64
 	starts []uint32
 	tags   []uint32
 }
@@ -118,8 +120,9 @@ type MarkFilter struct {
 // marksPerBucket is the most that a MarkFilter's buckets hold on average.
 const marksPerBucket = 8
 
-func (m Mark) bucket(shift uint8) uint32 { return binary.LittleEndian.Uint32(m[:]) >> shift }
-func (m Mark) tag() uint32               { return binary.LittleEndian.Uint32(m[4:]) }
+func (m *Mark) bucket(shift uint8) uint32 { return binary.LittleEndian.Uint32(m[:]) >> shift }
+func (m *Mark) tag() uint32               { return binary.LittleEndian.Uint32(m[4:]) }
+func (m *Mark) bits() uint64              { return 1<<(m[8]&63) | 1<<(m[9]&63) | 1<<(m[10]&63) | 1<<(m[11]&63) }
 
 // FilterMarks reads all of the block's marks.
 func (h *Header) FilterMarks(get Get) (*MarkFilter, error) {
@@ -133,15 +136,17 @@ func (h *Header) FilterMarks(get Get) (*MarkFilter, error) {
 		marks, count = c.Dict, c.Dict.Len()
 	}
 	width := bits.Len(uint(count / marksPerBucket))
-	f := &MarkFilter{shift: uint8(32 - width), starts: make([]uint32, 1<<width+1), tags: make([]uint32, count)}
+	f := &MarkFilter{shift: uint8(32 - width), words: make([]uint64, 1<<width), starts: make([]uint32, 1<<width+1), tags: make([]uint32, count)}
 	for i := range count {
-		f.starts[Mark(marks.stored(i)).bucket(f.shift)]++
+		m := (*Mark)(marks.stored(i))
+		f.starts[m.bucket(f.shift)]++
+		f.words[m.bucket(f.shift)] |= m.bits()
 	}
 	for i := 1; i < len(f.starts); i++ {
 		f.starts[i] += f.starts[i-1]
 	}
 	for i := range count { // Filling each bucket from its end leaves starts at its beginning.
-		m := Mark(marks.stored(i))
+		m := (*Mark)(marks.stored(i))
 		at := &f.starts[m.bucket(f.shift)]
 		*at--
 		f.tags[*at] = m.tag()
@@ -150,10 +155,10 @@ func (h *Header) FilterMarks(get Get) (*MarkFilter, error) {
 }
 
 // MayHave is false if no row has the mark.
-func (f *MarkFilter) MayHave(m Mark) bool {
-	bucket := m.bucket(f.shift)
-	return slices.Contains(f.tags[f.starts[bucket]:f.starts[bucket+1]], m.tag())
+func (f *MarkFilter) MayHave(m *Mark) bool {
+	bucket, bits := m.bucket(f.shift), m.bits()
+	return f.words[bucket]&bits == bits && slices.Contains(f.tags[f.starts[bucket]:f.starts[bucket+1]], m.tag())
 }
 
 // Size is the memory that the filter holds, in bytes.
-func (f *MarkFilter) Size() int { return 4 * (len(f.starts) + len(f.tags)) }
+func (f *MarkFilter) Size() int { return 8*len(f.words) + 4*(len(f.starts)+len(f.tags)) }

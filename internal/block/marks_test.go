@@ -64,8 +64,8 @@ func checkMarks(t *testing.T, b *Block) {
 		}
 		for row := span.From; row < span.To; row++ {
 			want, isMarked := markOf(rows[row].Fields["n"].(int64))
-			if mark, has := got[row]; has != isMarked || has && mark != want || filter.MayHave(want) != isMarked {
-				t.Fatalf("row %d has the mark %x, want %x (%t). The filter says %t", row, mark, want, isMarked, filter.MayHave(want))
+			if mark, has := got[row]; has != isMarked || has && mark != want || filter.MayHave(&want) != isMarked {
+				t.Fatalf("row %d has the mark %x, want %x (%t). The filter says %t", row, mark, want, isMarked, filter.MayHave(&want))
 			}
 		}
 		if span == b.All() && len(got) != b.MarkedRows() {

@@ -83,14 +83,14 @@ func (c candidates) passing(filter *block.MarkFilter) (left candidates) {
 	if filter == nil {
 		return c
 	}
-	for _, m := range c.timed {
-		if filter.MayHave(m.mark) {
-			left.timed = append(left.timed, m)
+	for i := range c.timed {
+		if filter.MayHave(&c.timed[i].mark) {
+			left.timed = append(left.timed, c.timed[i])
 		}
 	}
-	for _, m := range c.timeless {
-		if filter.MayHave(m) {
-			left.timeless = append(left.timeless, m)
+	for i := range c.timeless {
+		if filter.MayHave(&c.timeless[i]) {
+			left.timeless = append(left.timeless, c.timeless[i])
 		}
 	}
 	return left

@@ -104,7 +104,8 @@ func (s *valueSearch) plan(b storedBlock) func(context.Context) error {
 	if !s.meets(b.times()) {
 		return nil
 	}
-	if known := s.client.filters.get(b); known.filter != nil && !known.hasUnmarked && !slices.ContainsFunc(s.marks, known.filter.MayHave) {
+	known := s.client.filters.get(b)
+	if known.filter != nil && !known.hasUnmarked && (candidates{timeless: s.marks}).passing(known.filter).isEmpty() {
 		return nil
 	}
 	return func(ctx context.Context) error { return s.search(ctx, b) }
