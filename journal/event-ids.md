@@ -1,5 +1,7 @@
 # Counting an event's id once
 
+Since cluster version 4, claims are only a lock and a cache: see [marks](marks.md). This page tells how they came about.
+
 **The problem.** A shipper that batches its queue anew after a failure sends saved events under a new key, which may lead to any shard. Elasticsearch counts an `_id` once. Shardlog counted it twice ([KN8](bugs/kn8-batched-anew.md)).
 
 Only the last option was built. The others were judged on paper.

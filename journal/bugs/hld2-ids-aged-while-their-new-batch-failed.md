@@ -1,11 +1,17 @@
 # HLD2: Ids aged while their new batch failed, so documents counted twice
 
-- Status: partly fixed: where the documents' own batch fails, and within the bounds of [PRB1](prb1-healthy-indexes-aged-in-anothers-outage.md)
+- Status: fixed for events with times. Without them it is a limit
 - Kind: wrong answer
 - Found by: a model's outside test
-- Test: `TestIDsDoNotAgeWhileTheirNewBatchFails`, `TestABatchThatFailsForGoodDoesNotKeepIDsForEver` and `TestABatchOfNewIDsThatFailsKeepsNoOthers` in internal/api/elastic, and for the rest `TestIDsDoNotAgeWhileARateRefusesTheirNewBatch` and `TestIDsDoNotAgeWhileALargerIndexFailsTheirNewRequest` (expected to fail)
+- Test: `TestDocumentsCountOnceAfterARateHasRefusedTheirNewBatch`, `TestDocumentsCountOnceAfterALargerIndexHasFailedTheirNewRequest` in internal/gateway/elastic
 - Cost: a batch with ids that the cluster fails asks the home who holds them, and is refused up to 2 s later while a shard is silent. If any are saved, the dataset's keys pile up while it is retried
 - Upgrade: the fix takes effect with `upgrade finalize`, as ids do.
+
+**The fix** is [marks in the blocks](../marks.md), for events that were saved at cluster version 4. A document whose claim has aged is found by its mark, whatever refused its new batch meanwhile.
+
+An event without a time of its own is a limit. In one history a request is saved, its reply is lost, and the same bytes come again after the key window. In the other the reply arrives, and an hour later the sender says the same thing anew, as a heartbeat does, which the manual allows. The requests, their arrivals and the cluster's state are the same in both. The first wants one copy and the second two.
+
+## Before marks
 
 ## How it showed
 

@@ -1,10 +1,13 @@
 # IDS3: After a restore or a loss, a resent `_bulk` got 201 and lacked some of its documents
 
-- Status: partly fixed: after a loss that takes its claim too, a resent document gets 409 if an equal one may be there
+- Status: fixed
 - Kind: lost data
 - Found by: a model's outside test
-- Test: `TestResendsSaveWhatWasLostWithItsClaimUnlessItWasDeleted`, `TestAResendSavesWhatItHadLeftToALostBlock`, `TestAResendIsToldOfWhatWasLostWithItsClaim` and `TestAnExpiredReceiptIsNotTakenForALostBlock` in internal/api/elastic
-- Cost: a resend with ids is parsed twice, asks the home for its claims, and looks up each holder's receipt. A batch that leaves events out takes one more append and key
+- Test: `TestAResendSucceedsForWhatOutlivedItsClaim`, `TestAResendSavesWhatWasLostWithItsClaim` in internal/gateway/elastic
+
+**The fix** is [marks in the blocks](../marks.md), for events that were saved at cluster version 4. The document's own mark tells whether it is there, so an equal one makes no difference.
+
+## Before marks
 
 ## Cause
 

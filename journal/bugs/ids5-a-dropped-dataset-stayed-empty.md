@@ -1,12 +1,16 @@
 # IDS5: A dropped dataset that was loaded again with the same ids got 201, and stayed empty
 
-- Status: partly fixed: after an erasure, equal events can't be told apart
+- Status: fixed
 - Kind: lost data
 - Found by: a model's outside test
-- Test: `TestIDsBelongToADatasetsIncarnation`, `TestARepeatIsToldWhichOfItsDocumentsWereDeleted` and `TestARepeatIsToldOfAReplacement` in internal/api/elastic, `TestADroppedDatasetIsLoadedAgainOrItsShipperIsTold` and `TestARepeatThatAnErasedDeleteSparedIsToldThatItIsSaved` in test/contract, and those of internal/api/elastic/lookup_test.go
+- Test: `TestAnEqualDocumentOfTheSameTimeDoesNotStandForAnErasedOne`, `TestAfterAnErasureADocumentWithNeitherIDNorTimeIsFound`, `TestALookupThatCannotEndInTimeGets503` in internal/gateway/elastic
 - Cost: a shipper's repeat takes a few more reads of the log. It is parsed again if it has ids, or a delete has followed it. After an erasure it reads the blocks that have its times
 - Upgrade: After `upgrade finalize`, a shipper's repeat of events that were deleted, replaced or dropped within the key window gets 409 for those items, 400 from Loki or a partial success from OTLP, where it got a success and saved nothing. Send a new `Idempotency-Key` to have them saved.
 - Format: the questions 229 and 232, a flag and an arrival in a claim, and the rows left out in the reply to `ingest.forward-identified.1`, all of cluster version 3
+
+**The fix** is [marks in the blocks](../marks.md), for events that were saved at cluster version 4. An equal row with another mark never stands for an erased one, an event with neither an id nor a time is found by its request's mark, and a lookup that can't finish gives 503.
+
+## Before marks
 
 ## Cause
 

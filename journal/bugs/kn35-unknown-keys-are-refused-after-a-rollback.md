@@ -1,11 +1,17 @@
 # KN35: Unknown keys, and so shippers, are refused for a while after some rollbacks
 
-- Status: partly fixed: unknown keys are still refused after a salvage that lacks keys
+- Status: fixed for events with ids or times. For the others it is a limit
 - Kind: availability
 - Found by: the manual admitted it
-- Test: `TestAStateThatIsTooLargeForOneBlobHasAllKeys` in internal/backup. Expected to fail: `TestANewKeyIsTakenAfterASalvageThatLacksKeys` in internal/writer
+- Test: `TestTimedEventsAreTakenAfterASalvageThatLacksKeys` in internal/gateway/elastic
 - Cost: `backup` and `restore` hold all of such a shard's keys in memory
 - Format: the question 230, and a backup's `more_parts` and states in parts, from cluster version 3
+
+**The fix** is [marks in the blocks](../marks.md), for events that were saved at cluster version 4. A batch whose marks would show an earlier try needs no receipt, and is taken.
+
+The others are still refused for a key window: batches of events with neither ids nor times, those under a UUIDv7 from before the salvage, and those that meet blocks without marks. The sender is told the truth, with 503 or `key_expired`, and nothing is acknowledged. In one history the salvaged blocks hold this very batch, and in the other an equal one under another key. The checkpoint has neither key.
+
+## Before marks
 
 ## How it shows
 

@@ -1,12 +1,20 @@
 # KN8: Documents and spans that a shipper batched anew counted twice, despite their ids
 
-- Status: partly fixed: events without ids still count twice, and so can a few, or very old ones, whose ids have outgrown their room
+- Status: fixed for events with ids. Without them it is a limit
 - Kind: wrong answer
 - Found by: a model's reading of the manual
-- Test: `TestDocumentsThatAreBatchedAnewCountOnce`, `TestOnlyTheSameIDWithTheSameContentsIsARepeat`, `TestAClaimThatIsHeldUpNeitherLosesNorDoublesADocument`, `TestRacingShippersCountEachDocumentOnceThroughFaults`, `TestAResendOfMoreIDsThanThereIsRoomForCountsOnce` and `TestIDsThatOutgrowTheirRoomRefuseNothing` in internal/api/elastic, `TestEventsWithIDsCountOnceHoweverTheyAreBatched` in test/contract. Expected to fail: `TestADocumentCountsOnceAfterMoreIDsThanThereIsRoomFor` and `TestADocumentWithoutAnIDCountsOnceIfBatchedAnew` in internal/api/elastic
+- Test: `TestADocumentCountsOnceAfterMoreIDsThanThereIsRoomFor`, `TestAResendOfMoreIDsThanThereIsRoomForCountsOnce`, `TestAPausedBlockIsNotAddedAfterItsClaimWasForgotten` in internal/gateway/elastic
 - Cost: a block with ids takes one more append, and gets 503 while the dataset's home shard is down. Ids take up to an eighth of a log node's memory, and 16 bytes each in the home's log and state, which so reaches [TJ1](tj1-a-large-state-stops-a-full-log-from-freeing.md)'s size sooner
 - Upgrade: After `upgrade finalize`, a `_bulk` document or a span with the id and the contents of one that was saved within the key window is not saved again, unless the dataset was dropped since. Send a new `Idempotency-Key` to have it saved.
 - Format: the records `Claim` (87) and `Abandon` (88), the questions 227 and 228, the clash `Claimed`, sections 237 and 238 of a key table, and the call `ingest.forward-identified.1`
+
+**The fix** is [marks in the blocks](../marks.md), for events that were saved at cluster version 4. An id that has lost its room is looked for in the blocks, and claims are no longer thinned. So a new event beside old ones is saved.
+
+Events without ids that are batched anew are the limit whose two histories [NT1](nt1-held-up-outside.md) gives.
+
+A deleted event that is both erased and forgotten is a limit as well: it is saved again. In one history document A is saved, loses its claim for lack of room, is deleted and erased, and is sent again. In the other it is B, of the same time, that was saved, deleted and erased, and A is new. The erasure has left no trace of either, as it must, so the cluster's state and the request are the same. To refuse A would refuse every new event of an unordered backfill for a key window after any erasure. Thinned claims told 409 for some of these, by a guess that also refused new events.
+
+## Before marks
 
 ## How it showed
 

@@ -1,10 +1,13 @@
 # LAT1: After an accepted loss, a document got 201 in every resend, and was absent
 
-- Status: partly fixed: it still can late in the window, if another request had taken all documents of the failed try
+- Status: fixed
 - Kind: lost data
 - Found by: a model's outside test
-- Test: `TestTheClaimOfAFailedTryDoesNotStandForWhatItsRetryLeftOut` in internal/api/elastic
-- Cost: one more append and key for each stopped try that had met a claim. A repeat looks up one or two more keys for a holder that had met one. After such a loss, the failed try's other documents get 409 though they are there, as in [IDS3](ids3-a-receipt-lacks-its-left-out-documents.md)
+- Test: `TestTheClaimOfAFailedTryDoesNotOutlastTheNoteThatItWasStopped` in internal/gateway/elastic
+
+**The fix** is [marks in the blocks](../marks.md), for events that were saved at cluster version 4. Neither a claim nor a receipt answers for an event with an id any more, and the notes that told tries apart are gone.
+
+## Before marks
 
 ## How it showed
 

@@ -1,10 +1,13 @@
 # LAT2: After a long outage, a loss and more partitions, a resend did not save a lost document
 
-- Status: partly fixed: it still gets 409 if the partitions were then made fewer again
+- Status: fixed
 - Kind: lost data
 - Found by: a model's outside test
-- Test: `TestAResendSavesWhatWasLostAfterAnOutageAndMorePartitions` and `TestAReceiptThatEndedInItsNewShardIsNotTakenForALostBlock` in internal/api/elastic
-- Cost: a resend reads a horizon for each claim without a receipt, and asks two more questions if that has passed
+- Test: `TestAResendSavesWhatWasLostAfterAnOutageAndPartitionsThatCameAndWent` in internal/gateway/elastic
+
+**The fix** is [marks in the blocks](../marks.md), for events that were saved at cluster version 4. No horizon is asked whether a block is lost. The blocks are.
+
+## Before marks
 
 ## How it showed
 

@@ -1,10 +1,18 @@
 # NT1: A retry after a long outage counted again
 
-- Status: partly fixed: for a retry after a whole window of service, no fix is possible
+- Status: fixed for events with times. Without them it is a limit
 - Kind: wrong answer
 - Found by: a model's test
-- Test: `TestAnOutageAgesNoKeyOfABatchOrADelete`, `TestAnOutageAgesNoKeyOfADrop`, `TestATryHeldUpOutsideTheClusterCountsOnceForTheWindow` in internal/ingest, `TestRetriesCountOnceAfterAStopThatOutlastsTheKeyWindow` in test/contract. Expected to fail: `TestARetryAfterTheKeyWindowCountsOnce` in internal/ingest
+- Test: `TestARetryAfterTheKeyWindowCountsOnce`, `TestTimedEventsCountOnceAfterTheKeyWindowAndAHandover` in internal/ingest and internal/gateway/elastic
 - Cost: an idle shard that holds keys gets a heartbeat twice a minute
+
+**The fix** is [marks in the blocks](../marks.md), for events that were saved at cluster version 4. A batch's mark stands for its receipt.
+
+An event without a time of its own is a limit. In one history a request is saved, its reply is lost, and the same bytes come again after the key window. In the other the reply arrives, and an hour later the sender says the same thing anew, as a heartbeat does, which the manual allows. The requests, their arrivals and the cluster's state are the same in both. The first wants one copy and the second two.
+
+Events without ids that are batched anew are a limit too. In one history a shipper saves line A, misses the reply, and sends A and B. In the other it gets the reply, and A is logged again with the same time, followed by B. The two requests are the same in both.
+
+## Before marks
 
 **How it showed.** A cluster was killed for longer than its key window, and senders then retried as the API says. Batches under opaque keys and OTLP requests counted twice, and deleted events returned.
 

@@ -1,10 +1,13 @@
 # OPR1: A resent `_bulk` saved a document again that it had left out
 
-- Status: partly fixed: it still can if the document's first request was resent after its id was forgotten
+- Status: fixed
 - Kind: wrong answer
 - Found by: a model's outside test
-- Test: `TestAClaimThatOutlastsItsReceiptIsNotTakenForALostBlock`, `TestAClaimBehindAMisdatedOneIsNotTakenForALostBlock`, `TestTheClaimOfAnotherResendIsNotTakenForALostBlock` and `TestAResendSavesWhatWasLostUntilTheWindowEnds` in internal/api/elastic, `TestClaimsFromBeforeARewindEndAWindowLater` in internal/shard
-- Cost: a resend that meets a claim without a receipt reads the route and its shard's horizon, in place of an append. A document that was lost, and whose window is over, is now looked up or gets 409, up to 4 minutes before its claim ends
+- Test: `TestTheClaimOfALateResendIsNotTakenForALostBlock` in internal/gateway/elastic
+
+**The fix** is [marks in the blocks](../marks.md), for events that were saved at cluster version 4. A claim without a receipt no longer means a lost block. Only a lookup that finds no row has an event saved again.
+
+## Before marks
 
 ## How it showed
 

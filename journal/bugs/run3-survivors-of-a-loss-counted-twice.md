@@ -1,10 +1,14 @@
 # RUN3: After an accepted loss, surviving documents with an `_id` counted twice when they were sent again
 
-- Status: open: an attempt failed
+- Status: fixed
 - Kind: wrong answer
 - Found by: a model's outside test
-- Test: `TestDocumentsThatOutliveTheirClaimsCountOnce` and `TestEqualSurvivorsCountOnce` in internal/api/elastic, both expected to fail. Only the double count is: too few rows fail either
+- Test: `TestDocumentsThatOutliveTheirClaimsCountOnce`, `TestEqualSurvivorsCountOnce` in internal/gateway/elastic
 - Cost: none
+
+**The fix** is [marks in the blocks](../marks.md), for events that were saved at cluster version 4. After a rollback, the first writer tells the shard the times of all surviving blocks, and a batch that meets them is looked for.
+
+## Before marks
 
 ## How it showed
 

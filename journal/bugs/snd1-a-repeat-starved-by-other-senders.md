@@ -1,10 +1,16 @@
 # SND1: A repeat that other senders starved at a rate counted twice
 
-- Status: partly fixed: within a bound on lookups
+- Status: fixed for events with times. Without them it is a limit
 - Kind: wrong answer
 - Found by: a model's outside test
-- Test: `TestARepeatIsNotStarvedByOtherSenders` and `TestAFloodThatARateRefusesAsksTheLogSparingly` in internal/ingest, `TestARepeatedRequestIsNotStarvedByOtherSenders` in internal/api/elastic, and for the rest `TestARepeatIsNotStarvedByAFloodOfKeys` (expected to fail)
+- Test: `TestARepeatThatAFloodStarvesForAKeyWindowCountsOnce` in internal/ingest
 - Cost: a node makes about 500 lookups a second at most for a tenant in a short debt. Their 429s wait for the log, for up to 2 s. A saved key passes the rates uncharged once in 2 s on each node
+
+**The fix** is [marks in the blocks](../marks.md), for events that were saved at cluster version 4. A repeat can still get 429 while a flood uses up the lookups of keys. That is true, and costs only time: when the rate lets it in, its mark is found.
+
+An event without a time of its own is a limit. In one history a request is saved, its reply is lost, and the same bytes come again after the key window. In the other the reply arrives, and an hour later the sender says the same thing anew, as a heartbeat does, which the manual allows. The requests, their arrivals and the cluster's state are the same in both. The first wants one copy and the second two.
+
+## Before marks
 
 ## How it showed
 

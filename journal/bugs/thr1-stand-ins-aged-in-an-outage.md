@@ -1,10 +1,16 @@
 # THR1: Stand-ins aged while another index failed their request, and counted twice
 
-- Status: partly fixed: not for a request in slices
+- Status: fixed for lines with times. Without them it is a limit
 - Kind: wrong answer
 - Found by: a model's outside test
-- Test: `TestAStandInCountsOnceAfterAnotherIndexsLongOutage` in internal/api/elastic, where `TestASlicesStandInCountsOnceAfterAnotherIndexsLongOutage` is expected to fail
+- Test: `TestASlicesStandInCountsOnceAfterAnotherIndexsLongOutage` in internal/gateway/elastic
 - Cost: a syslog daemon's 503 takes one more lookup for each index
+
+**The fix** is [marks in the blocks](../marks.md), for events that were saved at cluster version 4. A stand-in keeps its line's time and id, so its mark is found after its key has gone. A daemon's request that nothing identifies is [ZAP6](zap6-a-marked-requests-retry-counted-twice.md)'s limit.
+
+An event without a time of its own is a limit. In one history a request is saved, its reply is lost, and the same bytes come again after the key window. In the other the reply arrives, and an hour later the sender says the same thing anew, as a heartbeat does, which the manual allows. The requests, their arrivals and the cluster's state are the same in both. The first wants one copy and the second two.
+
+## Before marks
 
 **How it showed.** A saved request had stand-ins in 16 indexes. It was retried for 3.5 key windows while two of five log nodes were down, and 10 of its lines then counted twice.
 

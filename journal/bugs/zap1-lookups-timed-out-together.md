@@ -3,7 +3,7 @@
 - Status: fixed
 - Kind: hang
 - Found by: a model's outside test
-- Test: `TestALookupThatCannotEndInTimeLeavesItsItemsInDoubt` in internal/api/elastic. None shows that searches take turns
+- Test: `TestALookupThatCannotEndInTimeGets503` in internal/gateway/elastic, since [marks](../marks.md) made the answer 503. None shows that searches take turns
 - Cost: a repeat that can't be found in time gets 409 though it is there, as before lookups. After a loss, such a document is not saved again (IDS3)
 
 **How it showed.** 900,000 documents had one time, and one was deleted and erased. 40 shippers each repeated 50 others. In a minute 7 and 1 of them got through.
