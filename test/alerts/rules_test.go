@@ -286,7 +286,7 @@ func droppedTenant(t *testing.T, c *harness.Cluster, me tenant) {
 }
 
 func dashboards(t *testing.T, c *harness.Cluster, me tenant) {
-	const document = `{"title":"<b>","panels":[{"sql":"SELECT 1","n":12345678901234567890}]}`
+	const document = `{"title":"<b>","panels":[{"sql":"SELECT 1"}],"n":12345678901234567890}`
 	me.must(me.PutDashboard(t.Context(), "main", json.RawMessage(`{"old": true}`)))
 	me.must(me.PutDashboard(t.Context(), "main", json.RawMessage(document)))
 	got, err := me.Dashboard(t.Context(), "main")
