@@ -51,10 +51,10 @@ A lookup costs events × the blocks that meet their times. It was not measured b
 
 - **A batch of nothing but repeats needs no receipt.** That holds if its events have times. A timeless event's window can end before that of the request which left it out, and the request's retry then saved it again.
 - **A marked claim whose key has a receipt means a marked block.** A retry across the upgrade claims its events anew, and its key has the receipt of a block without marks. It found no mark and saved the document again. The stored clusters of earlier releases showed that. A shard now knows where its marked blocks begin, and an earlier receipt stands for its events.
+- **A request has one mark.** A large one has one for each slice if a small node saves it: [MRK1](bugs/mrk1-slices-and-the-whole-have-other-marks.md).
 - **The simulation found doubles after losses, twice, and both were its own.** The test log's `Lose` replays only untrimmed records. And real workers stop when a log's history changes, which the simulated compactors did not, so a merge from before the loss named blocks by reused numbers.
 
 ## What is left
 
-- [MRK1](bugs/mrk1-slices-and-the-whole-have-other-marks.md).
 - Lookups by values remain, for rows without ids after an erasure and for rows from before the upgrade. Thinned claims, the note of what was left out, and `writer/unmarked.go` serve only batches of cluster version 3, and can go once no cluster writes it.
 - Forgotten times never shrink, and after a rollback they are whole blocks' ranges. A block with one event from the far future then makes every batch of its dataset need a lookup.

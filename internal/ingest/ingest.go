@@ -82,8 +82,9 @@ type batch struct {
 	isRepeat bool
 	// own is a block of this batch alone. It replaces sent.
 	own *writer.Block
-	// keyIsHash and identity are as in Request. leftOut counts the rows that its latest block does without, as repeats.
+	// keyIsHash, slicing and identity are as in Request. leftOut counts the rows that its latest block does without, as repeats.
 	keyIsHash bool
+	slicing   *writer.Slicing
 	identity  EventIdentity
 	claims    writer.Claims
 	leftOut   int
@@ -149,7 +150,7 @@ func (n *Node) ingest(ctx context.Context, t Tenant, r Request) (Receipt, error)
 	held.Beside(r.ConversionBytes)
 	b := &batch{
 		tenant: t, dataset: id, format: r.Format, encoding: r.Encoding, prepaid: r.Prepaid, selection: r.Selection, homeOnly: r.HomeOnly, replaces: r.Replaces, origin: r.Origin,
-		held: held, sent: buffer{held: held}, epoch: writer.NamedEpoch(ctx), lost: r.lost, hasRoom: r.HasRoom, forwarded: r.lost != nil || r.HasRoom,
+		held: held, sent: buffer{held: held}, epoch: writer.NamedEpoch(ctx), lost: r.lost, hasRoom: r.HasRoom, forwarded: r.lost != nil || r.HasRoom || r.SliceKeys != nil,
 	}
 	defer b.sent.free()
 	// The whole body comes before a processor, so that a slow sender holds
@@ -176,7 +177,7 @@ func (n *Node) ingest(ctx context.Context, t Tenant, r Request) (Receipt, error)
 		}
 	case r.Key != "":
 		b.Keyed, b.Key, b.KeyTime = true, shard.KeyOf(r.Key), clock.KeyTime(r.Key)
-		b.keyIsHash, b.identity = r.KeyIsHash, r.Identity
+		b.keyIsHash, b.slicing, b.identity = r.KeyIsHash, slicingOf(r), r.Identity
 	default:
 		rand.Read(b.Key[:])
 	}

@@ -19,6 +19,17 @@ func (b *batch) needsMarks() bool { return b.Keyed && b.KeyTime == 0 && !b.repla
 // markOfKey is the mark of a batch whose key is a hash of its request. It is the same for each selection of the request's events.
 func markOfKey(key shard.Key) block.Mark { return block.Mark(key) }
 
+func slicingOf(r Request) *writer.Slicing {
+	if r.SliceKeys == nil {
+		return nil
+	}
+	slicing := &writer.Slicing{Selection: r.InSlices}
+	for _, key := range r.SliceKeys {
+		slicing.Marks = append(slicing.Marks, markOfKey(shard.KeyOf(key)))
+	}
+	return slicing
+}
+
 // mark is stored: to change it would count a batch twice if it came before and after the upgrade.
 func (b *batch) mark() block.Mark {
 	if b.keyIsHash {
@@ -113,8 +124,8 @@ func (m *marker) describe(out *writer.Block, batches []*batch) {
 			continue
 		}
 		if out.Marks == nil {
-			out.Marks = make([]block.Mark, len(batches))
+			out.Marks, out.Slicings = make([]block.Mark, len(batches)), make([]*writer.Slicing, len(batches))
 		}
-		out.Marks[i] = b.mark()
+		out.Marks[i], out.Slicings[i] = b.mark(), b.slicing
 	}
 }

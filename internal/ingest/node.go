@@ -148,6 +148,9 @@ type Request struct {
 	Selection uint64
 	// KeyIsHash says that Key is a hash of the request that Body came from. Identity needs that.
 	KeyIsHash bool
+	// SliceKeys are those under which a smaller node saves that request, and InSlices is the selection of the receipt that says so.
+	SliceKeys []string
+	InSlices  uint64
 	Identity  EventIdentity
 	// lost is as in batch.
 	lost map[shard.EventID]bool

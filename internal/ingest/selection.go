@@ -73,6 +73,17 @@ func (n *Node) ReserveKey(ctx context.Context, t Tenant, dataset, key string, se
 	return classify(n.datasets.ReserveKey(ctx, id, shard.KeyOf(key), selection))
 }
 
+// ReserveForSlices is as in writer.Client.
+func (n *Node) ReserveForSlices(ctx context.Context, t Tenant, dataset, key string, way writer.Way) error {
+	id, err := identify(t, dataset, key)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, n.cfg.SaveTimeout)
+	defer cancel()
+	return classify(n.datasets.ReserveForSlices(ctx, id, shard.KeyOf(key), markOfKey(shard.KeyOf(key)), way))
+}
+
 // ReserveRoom is as in writer.Client. The batches must then have Request.HasRoom.
 func (n *Node) ReserveRoom(ctx context.Context, t Tenant, datasets []string, key string, bytes int) (end func(), err error) {
 	ids, err := identifyAll(t, datasets, key)

@@ -24,6 +24,9 @@ type AbortKey struct {
 	Date      idempotency.Date
 	KeyWindow time.Duration
 	Witnessed logtypes.Time
+	// Times are those of the request's events, if they are saved under other keys. Once the receipt
+	// is forgotten, a batch with such a time needs a lookup. They need cluster version 4.
+	Times TimeRanges
 }
 
 // NoteSelection is that of a key which only notes something about a batch. Each try that
@@ -42,7 +45,7 @@ func (r *AbortKey) code(c *codec.Codec) {
 	r.Date.Code(c)
 	codec.Signed(c, &r.KeyWindow)
 	c.Require(r.KeyWindow > 0)
-	c.Sections(witnessedSection(&r.Witnessed))
+	c.Sections(witnessedSection(&r.Witnessed), codec.Optional(tagEventTimes, len(r.Times) > 0, r.Times.code))
 }
 
 // keysOf returns a Data record that has the keys of one that leaves receipts, and otherwise nil.
@@ -72,6 +75,9 @@ func (m *Machine) abortKey(r *AbortKey) Verdict {
 		}
 		if v.Outcome == Applied {
 			m.addReceipts(r)
+			for _, times := range r.Times {
+				m.memory(r.Dataset).forgotten.remember(times, r.Date.WindowStart(m.catalog.Time), r.KeyWindow)
+			}
 		}
 		return v
 	}

@@ -196,6 +196,7 @@ package shard
 //   - 242, in key table, from version 4: The epoch for which those are complete, what stands for the forgotten claims,
 //     the fence, and the position of the first block with marks.
 //   - 243, in key table, from version 4: The room that young claims have passed.
+//   - 244, in AbortKey, from version 4: The times of the request's events, which are saved under other keys.
 //
 // # Deletion vectors
 //

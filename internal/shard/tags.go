@@ -104,4 +104,5 @@ const (
 	tagForgottenKeys   codec.Tag = 241
 	tagForgottenClaims codec.Tag = 242
 	tagClaimRoom       codec.Tag = 243
+	tagEventTimes      codec.Tag = 244
 )

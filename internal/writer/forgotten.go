@@ -1,6 +1,7 @@
 package writer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -122,7 +123,13 @@ func (c *Client) lookForBatches(ctx context.Context, id shard.DatasetID, to logt
 		batch, seen := &record.Batches[i], search.found[mark]
 		batch.Mark.LookedUp, batch.Mark.Conclusive = true, batch.Mark.Conclusive && !search.metUnmarked
 		if err == nil && seen.presence != visible {
-			continue
+			wasSliced, failure := c.recallSlices(ctx, id, b, i)
+			if failure != nil {
+				return nil, failure
+			}
+			if !wasSliced {
+				continue
+			}
 		}
 		// All tries within the key window get the same answer, and need no block to be readable.
 		first, known, failure := c.Receipt(ctx, id, batch.Key)
@@ -135,7 +142,7 @@ func (c *Client) lookForBatches(ctx context.Context, id shard.DatasetID, to logt
 		case known:
 			conflict.Shard, conflict.Position = first.Shard, first.Position
 		case seen.presence != visible:
-			return nil, err
+			return nil, cmp.Or(err, errCannotCheck(errors.New("the request's receipt has just been forgotten")))
 		}
 		conflicts = append(conflicts, conflict)
 	}

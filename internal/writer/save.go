@@ -32,6 +32,8 @@ type Block struct {
 	Claims []*Claims
 	// Marks is nil unless its rows have any. It has each batch's mark, which its rows without an id have.
 	Marks []block.Mark
+	// Slicings is nil if Marks is. It has each batch's, which may be nil.
+	Slicings []*Slicing
 	// Epoch is the one that all of their requests named, or zero.
 	Epoch shard.Epoch
 	// Arrivals are the times that its events got if they gave none. In an earlier try they got others.
@@ -192,26 +194,26 @@ func (c *Client) admitBlock(ctx context.Context, tenant shard.TenantID, to logty
 // AbortKey appends a shard.AbortKey, and reports whether that has left a receipt. A name that has never been a
 // dataset's gets none, as if it had no selection: nothing bounds such names, and nothing would purge their receipts.
 func (c *Client) AbortKey(ctx context.Context, id shard.DatasetID, key shard.Key, selection uint64) (bool, error) {
-	return c.abortKey(ctx, id, key, selection, false)
+	return c.abortKey(ctx, id, key, selection, false, nil)
 }
 
 // ReserveKey is AbortKey, but leaves a receipt under any name that the quotas admit. It lists the name, as a first batch does.
 func (c *Client) ReserveKey(ctx context.Context, id shard.DatasetID, key shard.Key, selection uint64) error {
 	_, err := c.Route(ctx, id, key)
 	if err == nil {
-		_, err = c.abortKey(ctx, id, key, selection, true)
+		_, err = c.abortKey(ctx, id, key, selection, true, nil)
 	}
 	return err
 }
 
-func (c *Client) abortKey(ctx context.Context, id shard.DatasetID, key shard.Key, selection uint64, isListed bool) (bool, error) {
+func (c *Client) abortKey(ctx context.Context, id shard.DatasetID, key shard.Key, selection uint64, isListed bool, times shard.TimeRanges) (bool, error) {
 	date, err := c.Date(ctx)
 	if err != nil {
 		return false, err
 	}
 	s, err := c.Metadata(ctx, id)
 	for ; err == nil; s, err = c.Converge(ctx, id) {
-		record := shard.AbortKey{Dataset: id, Key: key, Selection: selection, Date: date, KeyWindow: c.KeyWindow, Witnessed: c.Clock.Witnessed()}
+		record := shard.AbortKey{Dataset: id, Key: key, Selection: selection, Date: date, KeyWindow: c.KeyWindow, Witnessed: c.Clock.Witnessed(), Times: times}
 		if isUnborn(s) && !isListed {
 			record.Selection = 0
 		}

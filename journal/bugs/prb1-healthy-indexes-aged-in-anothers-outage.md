@@ -7,7 +7,7 @@
 - Cost: a 503 for several indexes comes up to 2 s later. While it is retried, all keys of its healthy indexes pile up
 - Upgrade: the fix takes effect with `upgrade finalize`.
 
-**The fix** is [marks in the blocks](../marks.md), for events that were saved at cluster version 4. Keys no longer need to be kept alive for timed events: a retry whose receipt has gone finds its mark. [MRK1](mrk1-slices-and-the-whole-have-other-marks.md) remains.
+**The fix** is [marks in the blocks](../marks.md), for events that were saved at cluster version 4. Keys no longer need to be kept alive for timed events: a retry whose receipt has gone finds its mark. Nodes of different sizes are [MRK1](mrk1-slices-and-the-whole-have-other-marks.md).
 
 An event without a time of its own is a limit. In one history a request is saved, its reply is lost, and the same bytes come again after the key window. In the other the reply arrives, and an hour later the sender says the same thing anew, as a heartbeat does, which the manual allows. The requests, their arrivals and the cluster's state are the same in both. The first wants one copy and the second two.
 

@@ -103,6 +103,10 @@ type request struct {
 	hasUniqueKey bool
 	// maySlice is set if it is held whole, and can be saved in slices should a batch prove too large.
 	maySlice bool
+	// mostSlices bounds the slices that a smaller node cuts it into, if it is held whole. It is zero for a small request.
+	mostSlices int
+	// eventTimes has, by index, the own times of its items without ids, once it has been surveyed.
+	eventTimes map[string]shard.TimeRanges
 	// isSlice is set if it is a slice of its sender's request, after so many lines.
 	isSlice     bool
 	linesBefore int
@@ -199,7 +203,10 @@ func (b *request) serveHeld(r *http.Request, sent []byte, encoding string) (_ *O
 	if err != nil {
 		return nil, body, err
 	}
-	b.maySlice = len(outcome.items) > 1 && (len(body.Text) > sliceBytes || len(outcome.items) > sliceItems) && b.canSlice()
+	if len(body.Text) > sliceBytes || len(outcome.items) > sliceItems {
+		b.mostSlices = len(body.Text)/sliceBytes + len(outcome.items)/sliceItems + 1
+	}
+	b.maySlice = len(outcome.items) > 1 && b.mostSlices > 0 && b.canSlice()
 	err = b.save(r.Context(), outcome, batches)
 	b.expectRetry(r.Context(), maps.Keys(batches), err)
 	return outcome, body, err

@@ -3,6 +3,8 @@ package elastic
 import (
 	"context"
 	"log/slog"
+	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -20,7 +22,6 @@ import (
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/shard"
-	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // NT1.
@@ -182,26 +183,35 @@ func TestTimedEventsAreTakenAfterASalvageThatLacksKeys(t *testing.T) {
 }
 
 // sendLargeTwice sends a request that a small node saves in slices, and again after its key window.
-func sendLargeTwice(t *testing.T, firstNodeBytes, secondNodeBytes int64) {
-	withNode(t, func(f *fleet, _ *ledger) {
+func sendLargeTwice(t *testing.T, first sizedNode, secondNodeBytes int64) {
+	withNode(t, func(f *fleet, node *ledger) {
+		orPanic(0, f.resize(node, "d", 4))
 		var body []byte
 		for n := range 100 {
 			body = append(body, strings.Replace(timedLines(n), `{"id"`, `{"pad":"`+strings.Repeat("x", 200<<10)+`","id"`, 1)...)
 		}
-		orPanic(f.post(sizedNode{requestBytes: firstNodeBytes}, body, ""))
+		if _, err := f.post(first, body, ""); (err != nil) != (first.failAt != "") {
+			f.t.Fatalf("the first try got %v", err)
+		}
 		f.serve(3 * time.Hour)
-		orPanic(f.post(sizedNode{requestBytes: secondNodeBytes}, body, ""))
+		statuses := orPanic(f.post(sizedNode{requestBytes: secondNodeBytes}, body, ""))
+		if !slices.Equal(statuses, slices.Repeat([]int{http.StatusCreated}, 100)) {
+			f.t.Errorf("the resend got %v", statuses)
+		}
 		f.wantOnce(between(0, 100))
 	})
 }
 
 // PRB1.
 func TestSlicesCountOnceAfterTheKeyWindow(t *testing.T) {
-	sendLargeTwice(t, smallNodeBytes, smallNodeBytes)
+	sendLargeTwice(t, sizedNode{requestBytes: smallNodeBytes}, smallNodeBytes)
 }
 
-func TestSlicesCountOnceAfterTheKeyWindowOnALargerNode(t *testing.T) {
-	isolate.ExpectFailure(t, "MRK1", isolate.Limits{}, func(t *testing.T) { sendLargeTwice(t, smallNodeBytes, ampleNodeBytes) })
+// MRK1.
+func TestALargeRequestCountsOnceAfterTheKeyWindowOnANodeOfAnotherSize(t *testing.T) {
+	sendLargeTwice(t, sizedNode{requestBytes: smallNodeBytes}, ampleNodeBytes)
+	sendLargeTwice(t, sizedNode{requestBytes: smallNodeBytes, failAt: "slice2"}, ampleNodeBytes)
+	sendLargeTwice(t, sizedNode{requestBytes: ampleNodeBytes}, smallNodeBytes)
 }
 
 // The log has no room for claims, so only the receipts of version 3 are left.

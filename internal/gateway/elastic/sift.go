@@ -230,6 +230,9 @@ func (x *index) send(ctx context.Context, key string, items []*item, selection i
 	}
 	batch.Identity = x.identityOf(withoutRefused(items))
 	batch.HomeOnly = batch.HomeOnly && key == x.key
+	if key == x.key {
+		batch.SliceKeys = x.sliceKeys()
+	}
 	if batch.Whole == nil && len(batch.Lines) == 0 {
 		return ingest.Receipt{}, nil
 	}

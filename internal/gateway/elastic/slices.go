@@ -9,8 +9,10 @@ import (
 	"slices"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/gateway/intake"
 	"github.com/lanternwatch/shardlog/internal/ingest"
+	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
 // Many shippers drop a request that gets 413. So a node that can't hold one saves it in slices, which depend on the
@@ -35,14 +37,40 @@ func (b *request) canSlice() bool {
 	return b.in.RequestBytes() > sliceRoomBytes
 }
 
+func (b *request) sliceKey(number int) string { return fmt.Sprintf("%s-slice%d", b.key, number) }
+
+// sliceKeys returns all that the request's slices may have. It returns none if the request is never sliced.
+func (b *request) sliceKeys() (keys []string) {
+	for number := range b.mostSlices {
+		keys = append(keys, b.sliceKey(number))
+	}
+	return keys
+}
+
+// noteTimes adds the own times of the items without ids to b.eventTimes.
+func (b *request) noteTimes(items []item) {
+	const rangesPerIndex = 4
+	var scratch block.Builder
+	for i := range items {
+		if it := &items[i]; it.saved() && !it.hasID() {
+			if at, _ := intake.TimeOf(it.document, &scratch); at != 0 {
+				times := b.eventTimes[it.index]
+				times.Add(shard.TimeRange{First: at, Last: at}, rangesPerIndex)
+				b.eventTimes[it.index] = times
+			}
+		}
+	}
+}
+
 func (b *request) slice(number int) *request {
 	return &request{in: b.in, memory: b.memory, tenant: b.tenant, limits: b.limits, scope: b.scope, outerKeys: []string{b.key},
-		key: fmt.Sprintf("%s-slice%d", b.key, number), isSlice: true, prepaid: true, waiver: b.waiver, hasRoom: b.hasRoom, isRsyslog: b.isRsyslog, isSyslogNG: b.isSyslogNG}
+		key: b.sliceKey(number), isSlice: true, prepaid: true, waiver: b.waiver, hasRoom: b.hasRoom, isRsyslog: b.isRsyslog, isSyslogNG: b.isSyslogNG}
 }
 
 // survey reads all slices, so that a bad action, or a lack of memory, refuses the request before any is saved.
 func (b *request) survey(ctx context.Context, packed [][]byte) (events map[string]int, identified bool, err error) {
 	events, b.needs, b.standIns = map[string]int{}, nil, nil
+	b.eventTimes = map[string]shard.TimeRanges{}
 	var found evidence
 	held, slice := b.memory.Bytes(), b.slice(0)
 	for i := 0; i < len(packed) && err == nil; i++ {
@@ -62,6 +90,7 @@ func (b *request) survey(ctx context.Context, packed [][]byte) (events map[strin
 			}
 			b.addEvidence(&found, items)
 			b.countNeeds(items)
+			b.noteTimes(items)
 			b.memory.ShrinkTo(held)
 			return b.memory.Grow(max(sliceRoomBytes, 2*len(text)))
 		})
@@ -170,7 +199,9 @@ func (x *slicedIndex) reserve(ctx context.Context) error {
 		x.refusal = errLeftOut
 		return nil
 	}
-	err := x.reserveKey(ctx, x.key, intake.InSlices)
+	batch := x.batch
+	batch.Key, batch.Limits = x.key, x.limits
+	err := x.in.ReserveForSlices(ctx, batch, x.eventTimes[batch.Dataset])
 	if apierr.Is(err, apierr.QuotaExceeded) && !x.waitsOut(err) {
 		x.refusal = apierr.From(err)
 		return nil

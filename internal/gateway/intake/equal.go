@@ -42,13 +42,24 @@ type Times struct {
 
 var lineSeed = maphash.MakeSeed()
 
+// TimeOf returns the own time of an event in JSON, or zero if it has none.
+func TimeOf(line []byte, scratch *block.Builder) (at int64, isEvent bool) {
+	scratch.Reset()
+	if event.Parse(scratch, event.Body{Format: event.NDJSON, Data: line}) != nil || scratch.Rows() == 0 {
+		return 0, false
+	}
+	return scratch.Time(0), true
+}
+
 // Add takes an event as JSON.
 func (t *Times) Add(line []byte) {
-	t.scratch.Reset()
-	if t.Advance() || event.Parse(&t.scratch, event.Body{Format: event.NDJSON, Data: line}) != nil || t.scratch.Rows() == 0 {
+	if t.Advance() {
 		return
 	}
-	at := t.scratch.Time(0)
+	at, isEvent := TimeOf(line, &t.scratch)
+	if !isEvent {
+		return
+	}
 	if len(t.hashes) == 0 {
 		t.first = at
 	}

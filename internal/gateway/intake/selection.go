@@ -93,6 +93,12 @@ func (in *Intake) ReserveKey(ctx context.Context, b Batch) error {
 	return in.to.ReserveKey(ctx, b.Tenant, b.Dataset, b.Key, uint64(b.Selection))
 }
 
+// ReserveForSlices is ReserveKey with InSlices, unless the request proves to have been saved whole. times are as in writer.Way.
+func (in *Intake) ReserveForSlices(ctx context.Context, b Batch, times shard.TimeRanges) error {
+	way := writer.Way{Times: times, InSlices: uint64(InSlices), Whole: uint64(WithinLenient(b.Limits))}
+	return in.to.ReserveForSlices(ctx, b.Tenant, b.Dataset, b.Key, way)
+}
+
 // Age says for how long a batch's dataset is known to have been one.
 func (in *Intake) Age(ctx context.Context, b Batch) (writer.Age, error) {
 	return in.to.Age(ctx, b.Tenant, b.Dataset)

@@ -94,10 +94,11 @@ type Batch struct {
 	Memory    *Reservation
 	Prepaid   bool
 	Selection Selection
-	// HasRoom, HomeOnly and Identity are as in ingest.Request.
-	HasRoom  bool
-	HomeOnly bool
-	Identity ingest.EventIdentity
+	// SliceKeys, HasRoom, HomeOnly and Identity are as in ingest.Request.
+	SliceKeys []string
+	HasRoom   bool
+	HomeOnly  bool
+	Identity  ingest.EventIdentity
 	// Waiver is that of its whole request.
 	Waiver *ingest.Waiver
 	// EarlierKeys are those that earlier builds gave the request: see keys.go.
