@@ -15,6 +15,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/ingest"
 	"github.com/lanternwatch/shardlog/internal/ingest/memory"
 	"github.com/lanternwatch/shardlog/internal/quota"
+	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
 // forgetfulIndex has lost the keys that the index e had before it.
@@ -38,6 +39,10 @@ func (n forgetfulIndex) Recall(ctx context.Context, t ingest.Tenant, dataset, ke
 
 func (n forgetfulIndex) ReserveKey(ctx context.Context, t ingest.Tenant, dataset, key string, selection uint64) error {
 	return n.ledger.ReserveKey(ctx, t, dataset, n.keyIn(dataset, key), selection)
+}
+
+func (n forgetfulIndex) ReserveForSlices(ctx context.Context, t ingest.Tenant, dataset, key string, way writer.Way) error {
+	return n.ledger.ReserveForSlices(ctx, t, dataset, n.keyIn(dataset, key), way)
 }
 
 // THR3 and THR5.
