@@ -30,6 +30,7 @@ type balancer struct {
 	// polls has every node probed all the time, as a load balancer before a few hosts would.
 	polls  bool
 	up     atomic.Int64
+	lean   leanPools
 	router affinity.Router
 }
 
@@ -54,7 +55,7 @@ func newBalancer(ctx context.Context, client *http.Client, config *tls.Config, n
 func (b *balancer) add(nodes []Node) {
 	backends := slices.Clone(*b.backends.Load())
 	for _, n := range nodes {
-		be := &backend{url: n.HTTP, lean: newLeanPool(b.ctx, n.HTTP, b.tls)}
+		be := &backend{url: n.HTTP, lean: b.lean.add(b.ctx, n.HTTP, b.tls)}
 		be.calls, be.abandon = context.WithCancel(b.ctx)
 		backends = append(backends, be)
 		b.up.Add(1)

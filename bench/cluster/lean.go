@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/valyala/fasthttp"
@@ -24,6 +26,7 @@ var leanHeaders = []string{affinity.Header, "Retry-After", "Shardlog-Shard", "Sh
 type leanPool struct {
 	ctx    context.Context // ends all dialling
 	client fasthttp.HostClient
+	all    *leanPools
 
 	// fasthttp can't cancel a call, so calls are ended by closing their connections.
 	mu   sync.Mutex
@@ -35,9 +38,36 @@ type leanConn struct {
 	pool *leanPool
 }
 
-func newLeanPool(ctx context.Context, url string, config *tls.Config) *leanPool {
+// leanPools keeps the connections of all of a balancer's pools within the limit on open files.
+type leanPools struct {
+	open atomic.Int64
+	mu   sync.Mutex
+	each []*leanPool
+}
+
+// MaxLeanTries is how many lean tries may be in flight, by the limit on open files. The rest is left for idle connections and other calls.
+func MaxLeanTries() int { return maxFiles() / 4 * 3 }
+
+var maxFiles = sync.OnceValue(func() int {
+	var files syscall.Rlimit
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) // fails only on bad arguments
+	return int(min(files.Cur, math.MaxInt32))
+})
+
+// makeRoom closes idle connections if files are short. They pile up when one node after another is slow.
+func (all *leanPools) makeRoom() {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	for _, p := range all.each {
+		if all.open.Load() >= int64(maxFiles()/8*7) {
+			p.client.CloseIdleConnections()
+		}
+	}
+}
+
+func (all *leanPools) add(ctx context.Context, url string, config *tls.Config) *leanPool {
 	scheme, address, _ := strings.Cut(url, "://")
-	p := &leanPool{ctx: ctx, open: map[*leanConn]struct{}{}}
+	p := &leanPool{ctx: ctx, all: all, open: map[*leanConn]struct{}{}}
 	p.client = fasthttp.HostClient{
 		Addr: address, IsTLS: scheme == "https", TLSConfig: config, Dial: p.dial,
 		MaxConns: math.MaxInt, MaxIdleConnDuration: 10 * time.Second, WriteBufferSize: writeBufferBytes,
@@ -45,10 +75,14 @@ func newLeanPool(ctx context.Context, url string, config *tls.Config) *leanPool 
 		MaxIdemponentCallAttempts: 1, // a retry inside fasthttp would hide a try of unknown outcome
 	}
 	context.AfterFunc(ctx, p.abandon)
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	all.each = append(all.each, p)
 	return p
 }
 
 func (p *leanPool) dial(address string) (net.Conn, error) {
+	p.all.makeRoom()
 	conn, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(p.ctx, "tcp", address)
 	if err != nil {
 		return nil, err
@@ -57,12 +91,16 @@ func (p *leanPool) dial(address string) (net.Conn, error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.open[c] = struct{}{}
+	p.all.open.Add(1)
 	return c, nil
 }
 
 func (c *leanConn) Close() error {
 	c.pool.mu.Lock()
-	delete(c.pool.open, c)
+	if _, open := c.pool.open[c]; open {
+		delete(c.pool.open, c)
+		c.pool.all.open.Add(-1)
+	}
 	c.pool.mu.Unlock()
 	return c.Conn.Close()
 }

@@ -4,13 +4,12 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"math"
 	"sync"
-	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/lanternwatch/shardlog/bench/cluster"
 	"github.com/lanternwatch/shardlog/bench/oracle"
 	"github.com/lanternwatch/shardlog/bench/report"
 	"github.com/lanternwatch/shardlog/bench/workload"
@@ -19,6 +18,8 @@ import (
 const (
 	// leastOpen is the lowest bound on open batches. Up to 128 tenants can't reach it, since each has its own.
 	leastOpen = 128 * maxInFlight
+	// With more tenants, a second's batches may wait for a retry, or leastRetrying. So retries about double the tries at most.
+	leastRetrying = 8192
 	// settleTime is how long after the run the outcomes that are still unknown are asked for.
 	settleTime = 3 * time.Minute
 )
@@ -27,7 +28,7 @@ const (
 // A batch that meets a bound is a miss.
 type openBatches struct {
 	// A batch has a slot of first until it is acknowledged or refused, and then one of retrying.
-	// So retries never keep new batches from being sent. Every try also takes a slot of tries.
+	// So retries leave room for new batches. Every try also takes a slot of tries.
 	first, retrying, tries chan struct{}
 
 	mu sync.Mutex
@@ -48,18 +49,17 @@ func (d *driver) boundBatches() {
 		rate, period := d.pace(t.Rate * d.Plan.EventScale)
 		d.result.PlannedBatches += workload.Producers * min(rate, 1/period)
 	}
-	most := max(leastOpen, int(d.result.PlannedBatches))
-	tries := most
-	var files syscall.Rlimit
-	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) == nil {
-		tries = min(most, int(min(files.Cur, math.MaxInt32))/8*7) // Each try needs a connection.
+	planned := int(d.result.PlannedBatches)
+	tries, retrying := min(max(leastOpen, planned), cluster.MaxLeanTries()), max(leastRetrying, planned)
+	if len(d.tenants)*maxInFlight <= leastOpen {
+		retrying = leastOpen
 	}
-	if float64(tries) < d.result.PlannedBatches {
+	if tries < planned {
 		note := fmt.Sprintf("the limit on open files allows only %d tries at once: raise it, or use more generators", tries)
 		d.Logf("%s", note)
 		d.result.Notes = append(d.result.Notes, note)
 	}
-	d.open = openBatches{first: make(chan struct{}, tries), retrying: make(chan struct{}, most), tries: make(chan struct{}, tries)}
+	d.open = openBatches{first: make(chan struct{}, tries), retrying: make(chan struct{}, retrying), tries: make(chan struct{}, tries)}
 }
 
 func take(slots chan struct{}) bool {
