@@ -51,6 +51,6 @@ It also found that a host which cannot reach a webhook kept its rules' changes f
 
 **A wrong start.** The first run had 1,000 events a second on four cores that other work shared, for 15 minutes. From the fourth minute on, queries timed out under any fault, also under one that no packet met. The limits hold only for hosts that have processors, so the load is now 300 a second.
 
-**A check that was wrong.** The judge failed any end of a notice that no webhook had got. A host that was cut off for 80 s can't know whether its notice arrived, and must end it. That is now allowed after the two faults that hide the webhooks.
+**A check that was wrong.** The judge failed any end of a notice that no webhook had got. A host that was cut off for 80 s can't know whether its notice arrived, and must end it. That is now allowed just after a cut of over a minute. The first excuse was wider, and [a review](runs/review-of-the-first-redesigns.md#two-changes-that-followed-a-failure) narrowed it.
 
 **Result.** One run of all 30 faults with the default timers, seed 2, passed with 43,076 answers compared. The last failed call began 4.8 s into its fault, the slowest alert took 4.2 s, and every node was whole 2.6 s after a healing.

@@ -14,8 +14,8 @@ const (
 type Minority struct {
 	// Harmless means that no call may fail at all, as while a host joins.
 	Harmless bool `json:",omitzero"`
-	// HidesWebhooks means that the victim's calls to webhooks time out, so it cannot know whether they arrived.
-	HidesWebhooks bool `json:",omitzero"`
+	// CutsOff means that the victim hears neither the logs nor the webhooks, so it cannot know whether its notices arrived.
+	CutsOff bool `json:",omitzero"`
 	// Shunned are the routes that said that they were not ready, from ServedAfter on. Only their calls may still fail.
 	Shunned []Route `json:",omitzero"`
 }

@@ -73,10 +73,14 @@ func (v *Verdict) checkSignal(op *history.Op, faults []*history.Op) {
 	}
 }
 
-// noticeMayBeLost reports whether a notice's end follows a fault during which its sender could not tell that the notice never arrived.
+// cutOffGrace is how much longer docs/alerts.md has a node wait with a notice if it may itself be cut off.
+const cutOffGrace = time.Minute
+
+// noticeMayBeLost reports whether a notice's end follows the healing of a cut that lasted long enough for a notice to be due.
+// Its sender could not tell that the notice never arrived.
 func (v *Verdict) noticeMayBeLost(end *history.Op) bool {
 	return slices.ContainsFunc(v.ops, func(op *history.Op) bool {
-		return op.Kind == history.Fault && op.Fault.Minority != nil && op.Fault.Minority.HidesWebhooks &&
-			op.Sent.Add(staleAfter) < end.Sent && end.Sent < op.Returned.Add(recoversWithin)
+		return op.Kind == history.Fault && op.Fault.Minority != nil && op.Fault.Minority.CutsOff &&
+			op.Sent.Add(cutOffGrace) < op.Returned && op.Returned < end.Sent && end.Sent < op.Returned.Add(recoversWithin)
 	})
 }

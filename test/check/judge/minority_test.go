@@ -45,3 +45,24 @@ func TestAHalfAliveHostExcusesOnlyTheFirstSeconds(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyALongCutExcusesTheEndOfANoticeThatNeverCame(t *testing.T) {
+	at := func(seconds int) history.Time { return history.Time(time.Duration(100+seconds) * time.Second) }
+	for name, test := range map[string]struct {
+		cutsOff       bool
+		healed, ended int
+		excused       bool
+	}{
+		"after a long cut":              {cutsOff: true, healed: 80, ended: 96, excused: true},
+		"during it":                     {cutsOff: true, healed: 80, ended: 79},
+		"long after it":                 {cutsOff: true, healed: 80, ended: 111},
+		"after a cut within the grace":  {cutsOff: true, healed: 18, ended: 34},
+		"after another fault of a host": {healed: 80, ended: 96},
+	} {
+		info := &history.FaultInfo{Minority: &history.Minority{CutsOff: test.cutsOff}}
+		v := &Verdict{ops: []*history.Op{{Kind: history.Fault, Sent: at(0), Returned: at(test.healed), Fault: info}}}
+		if got := v.noticeMayBeLost(&history.Op{Sent: at(test.ended)}); got != test.excused {
+			t.Errorf("an end %s is excused: %v", name, got)
+		}
+	}
+}

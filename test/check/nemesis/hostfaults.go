@@ -22,15 +22,15 @@ const readyAfterHealing = 30 * time.Second
 
 // A hostFault makes one host half alive. Healing it reports whether it took effect.
 type hostFault struct {
-	name          string
-	inject        func(c *Hosts, victim *host) (heal func() (bit bool, err error), err error)
-	hidesWebhooks bool
+	name    string
+	inject  func(c *Hosts, victim *host) (heal func() (bit bool, err error), err error)
+	cutsOff bool
 }
 
 const joinFault = "join"
 
 func hostFaults() []hostFault {
-	faults := []hostFault{{name: "hung-disk", inject: (*Hosts).hangDisk}, {name: "cut-off", inject: (*Hosts).cutOff, hidesWebhooks: true}}
+	faults := []hostFault{{name: "hung-disk", inject: (*Hosts).hangDisk}, {name: "cut-off", inject: (*Hosts).cutOff, cutsOff: true}}
 	for _, role := range rolesWithRPC {
 		rpc := portsOf(role, func(m Member) string { return m.RPC })
 		faults = append(faults,
@@ -48,7 +48,7 @@ func hostFaults() []hostFault {
 	return append(faults,
 		hostFault{name: "postgres-in", inject: blockInward(portsOf("query", func(m Member) string { return m.Postgres }), fromOtherHosts)},
 		hostFault{name: "front-in", inject: blockInward(front, fromOtherHosts)},
-		hostFault{name: "webhook-out", inject: (*Hosts).blockWebhooks, hidesWebhooks: true},
+		hostFault{name: "webhook-out", inject: (*Hosts).blockWebhooks},
 		hostFault{name: joinFault, inject: (*Hosts).join})
 }
 
@@ -189,7 +189,7 @@ func (c *Hosts) Run(s HostSchedule) error {
 
 func (c *Hosts) episode(s HostSchedule, f hostFault, victim *host) error {
 	// A sound cluster hides these faults from its clients, and a join from the first moment on.
-	info := &history.FaultInfo{Kind: f.name, Masked: true, Minority: &history.Minority{Harmless: f.name == joinFault, HidesWebhooks: f.hidesWebhooks}}
+	info := &history.FaultInfo{Kind: f.name, Masked: true, Minority: &history.Minority{Harmless: f.name == joinFault, CutsOff: f.cutsOff}}
 	op := &history.Op{Kind: history.Fault, Message: victim.address, Fault: info}
 	op.Sent = s.Record.Now()
 	heal, err := f.inject(c, victim)
