@@ -121,7 +121,8 @@ func TestARequestForSeveralIndexesIsTooLargeAsAWhole(t *testing.T) {
 			}
 		}
 
-		body += lines("small", "another request")
+		// The batch that does not fit is now not the longest, and must still be tried first.
+		body += strings.Repeat(lines("long", strings.Repeat("x", 100<<10)), 40)
 		if refused, err := send(node(42 << 20)); err != nil || refused > 0 {
 			t.Errorf("with slices, %d items were refused, and the request got %v", refused, err)
 		}
