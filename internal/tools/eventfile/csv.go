@@ -67,7 +67,7 @@ func (f *File) CheckTypesSince(events int64) error {
 	before, _ := s.decide(func(string, string, ...any) {}) // if that part alone is refused, it was never sent alone
 	for i, was := range before {
 		if now := f.columns[i]; s.retyped(i, was, now) {
-			return fmt.Errorf("column %q was saved as %s from the first %d rows, and the rows since then make it %s. Nothing was sent. "+
+			return fmt.Errorf("column %q has %s in the first %d rows, which are saved, and the later rows make it %s. Nothing was sent. "+
 				"Mend those rows, or give --text %[1]q to save them as text beside the earlier values", now.name, was.kind, events, now.kind)
 		}
 	}

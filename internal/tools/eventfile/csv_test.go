@@ -117,7 +117,7 @@ func TestCSVTypesGoByColumn(t *testing.T) {
 func TestAGrownFileSaysWhichColumnsChanged(t *testing.T) {
 	f := open(t, "in.csv", "a,b,c\n1,1,\n2,2,\nx,3,4\n", Options{})
 	must(eventsOf(f))
-	if err := f.CheckTypesSince(2); err == nil || !strings.Contains(err.Error(), `"a" was saved as numbers from the first 2 rows`) {
+	if err := f.CheckTypesSince(2); err == nil || !strings.Contains(err.Error(), `"a" has numbers in the first 2 rows`) {
 		t.Errorf("got %v", err)
 	}
 	must(0, f.CheckTypesSince(3))
