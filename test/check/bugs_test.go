@@ -103,8 +103,9 @@ var plantedBugs = []plantedBug{
 		"kind := kindOf(tenant.ID, plan, req.NoResultCache)\nif plan.Dataset == \"tally\" {\nkind.dataset.Tenant = 1\n}", kills},
 	{history.Tokens, "a token that a node has not seen is taken to be wrong", "control/view.go",
 		"synced := v.Sync(ctx) == nil", "synced := true", cuts},
+	// The ids are counted here. A random id's purge would have its second owner dropped at once, and so hide the leak.
 	{history.Tenants, "a tenant takes over the id of one that was dropped", "control/tenant_drops.go", "if !r.isV4() {",
-		"for _, id := range slices.Sorted(maps.Keys(m.Dropped)) {\ndelete(m.Dropped, id)\nreturn id\n}\nif !r.isV4() {", kills},
+		"if m.Dropped[m.LastTenant-1] {\nm.LastTenant--\n}\ndelete(m.Dropped, m.LastTenant)\nif true {", kills},
 	{history.Tokens, "a dropped tenant's tokens are good for the next of its name", "control/machine.go",
 		"return true })", "return false })", kills},
 	{history.Erased, "a dropped tenant's datasets are kept", "retention/node.go", "&& n.cfg.Dropped(d.ID.Tenant) {", "&& false {", kills},
