@@ -43,10 +43,10 @@ func behindAReplay(t *testing.T, nodes int, records int64) *cluster {
 // KN55, KN65. The replay takes 20 s. With two nodes, the standby is as far behind.
 func TestAQueryDoesNotTimeOutBehindALongReplay(t *testing.T) {
 	t.Parallel()
-	for nodes := 1; nodes <= 2; nodes++ {
+	for nodes, timeout := range map[int]time.Duration{1: 2 * time.Second, 2: 6 * time.Second} {
 		t.Run(fmt.Sprint(nodes), func(t *testing.T) {
 			t.Parallel()
-			_, err := behindAReplay(t, nodes, 200).try(Request{SQL: countAll, Timeout: 6 * time.Second})
+			_, err := behindAReplay(t, nodes, 200).try(Request{SQL: countAll, Timeout: timeout})
 			wantCode(t, err, apierr.ShardsUnavailable)
 		})
 	}
