@@ -1,6 +1,6 @@
 # BCK4: After a short leap, an accepted loss brought a dropped tenant back
 
-- Status: fixed for tenants that are created after `finalize`. For earlier ones no fix is possible
+- Status: fixed; the rest is a limit ([checked](../runs/review-of-the-first-redesigns.md#limits)): an accepted loss can undo the drop of a tenant from before `finalize` and from a short leap
 - Kind: deleted data returns, access
 - Found by: a model's outside test
 - Test: `TestAPurgedTenantIsNeverBack` and `TestAPurgeOfAForgottenTenantDropsNoOther` in internal/control

@@ -1,6 +1,6 @@
 # CNX5: stray quotes still swallowed a few rows
 
-- Status: fixed as far as is possible: in a file with real quotes too, a few rows can still be swallowed
+- Status: fixed; the rest is a limit ([checked](../runs/review-of-the-first-redesigns.md#limits)): in a file with real quotes too, a few rows can be swallowed
 - Kind: lost data
 - Found by: a model's outside test
 - Test: `TestStrayQuotesSwallowNoRows` in internal/eventfile. `TestFilesThatSendCannotTellApart/CNX5` in test/contract is expected to fail

@@ -1,6 +1,6 @@
 # DRV8: A bad line in a Kafka message took the good events after it
 
-- Status: fixed. The event after a line that is cut where a value is due is a limit
+- Status: fixed; the rest is a limit ([checked](../runs/review-of-the-first-redesigns.md#limits)): the event after a line that is cut where a value is due is saved within that line's text
 - Kind: lost data
 - Found by: a model's outside test
 - Test: `TestMessagesBecomeEvents` in internal/tools/kafka

@@ -1,6 +1,6 @@
 # FS2: a CSV of only text with no header lost its first row in silence
 
-- Status: fixed as far as is possible: a file of just one row of text sends nothing, with a warning, since an empty report looks the same and is far more common
+- Status: fixed; the rest is a limit ([checked](../runs/review-of-the-first-redesigns.md#limits)): a file of just one row of text sends nothing, with a warning
 - Kind: lost data
 - Test: `TestARowOfTextIsNotTakenForAHeaderInSilence` in internal/eventfile. `TestFilesThatSendCannotTellApart/FS2` in test/contract is expected to fail
 - Cost: a CSV of only text, under unusual names, needs `--header`

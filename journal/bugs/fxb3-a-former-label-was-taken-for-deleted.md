@@ -1,6 +1,6 @@
 # FXB3: A rule's former label was taken for deleted
 
-- Status: fixed for every edit that this build takes. An edit that was taken at cluster version 2 is a limit
+- Status: fixed; the rest is a limit ([checked](../runs/review-of-the-first-redesigns.md#limits)): an edit that was taken at cluster version 2 is not remembered
 - Kind: wrong answer
 - Found by: a model's outside test
 - Test: `TestErasureTakesJustWhatADeleteCovered` (`relabelled` and `rewritten`) in test/alerts

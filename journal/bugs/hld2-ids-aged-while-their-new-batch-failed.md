@@ -1,6 +1,6 @@
 # HLD2: Ids aged while their new batch failed, so documents counted twice
 
-- Status: fixed for events with times. Without them it is a limit
+- Status: fixed; the rest is a limit ([checked](../runs/review-of-the-first-redesigns.md#limits)): an event without a time counts again after the key window
 - Kind: wrong answer
 - Found by: a model's outside test
 - Test: `TestDocumentsCountOnceAfterARateHasRefusedTheirNewBatch`, `TestDocumentsCountOnceAfterALargerIndexHasFailedTheirNewRequest` in internal/gateway/elastic

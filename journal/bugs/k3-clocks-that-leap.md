@@ -1,6 +1,6 @@
 # K3: Seconds of a wrong time on most log nodes erased the events, for good
 
-- Status: fixed for a leap of over a minute that a log node's machine ran through, on several hosts. For the rest no fix is possible
+- Status: fixed; the rest is a limit ([checked](../runs/review-of-the-first-redesigns.md#limits)): `now()` follows the wrong clocks that the table below lists
 - Kind: lost data
 - Test: `TestStampsDoNotFollowClocksThatLeapForMinutes` in internal/log/sim, `TestARewoundBackupIsTheWayBackFromTheFuture` in test/backup, `TestAKeyFromTheFutureHoldsUpNoOthers` in internal/shard, `TestNothingExpiresEarlyUnderAMajorityThatStaysWrong` in internal/retention, `TestStepsOfTheClockExpireNothingUntilTheyAreConfirmed` in test/contract. For leaps that a node ran through: `TestALeapThatAnyNodeRanThroughIsNotFollowed`, `TestClocksThatWerePutRightAreFollowedOnAnOperatorsWord` and `TestClocksThatAreSetSoonAfterABootNeedNoOperator` in internal/log/sim, `TestALeapOfEveryHostsClockIsFollowedOnlyOnceConfirmed` in test/contract. `TestNoWrongTimeIsAgreedAfterEveryMachineBootsWithIt` and `TestNoWrongTimeIsAgreedAfterAnEarlyOrASmallStep` in internal/log/sim are expected to fail, the latter also for a leap of the only machine
 - Cost: After all log nodes' machines were off, expiry is late by that long until `recover --confirm-time`

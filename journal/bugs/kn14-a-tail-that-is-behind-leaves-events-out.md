@@ -1,6 +1,6 @@
 # KN14: A tail that was 20 s behind left events out
 
-- Status: fixed for a tail that is up to 5 minutes behind. Beyond that it is a limit: the reply counts what it left out, and the events stay stored
+- Status: fixed; the rest is a limit ([checked](../runs/review-of-the-first-redesigns.md#limits)): a tail that is over 5 minutes behind leaves events out, and counts them
 - Kind: lost data
 - Found by: the manual admitted it
 - Test: `TestUpkeepWaitsForATailThatHasPaused` in internal/export, `TestATailsPinLastsMinutesUnlessErasureOrAFullStoreWaits` in internal/retention. `TestATailGoesOnFromAnyDistance` in internal/export is expected to fail

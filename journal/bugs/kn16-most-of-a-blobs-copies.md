@@ -1,6 +1,6 @@
 # KN16: Events were lost with most of a blob's copies
 
-- Status: fixed while some disk has each chunk. For the rest no fix is possible
+- Status: fixed; the rest is a limit ([checked](../runs/review-of-the-first-redesigns.md#limits)): a chunk that no disk has is lost. One part that loses nothing is open: a stripe with too few whole fragments is read, but not rebuilt
 - Kind: lost data
 - Found by: a model's reading of the promises
 - Test: `TestDamagedCopyOutlivesItsSegment` in internal/blob/volume. `TestFragmentsThatAreAllDamagedInDifferentPlacesAreRead`, `TestCopiesThatAreAllDamagedInDifferentPlacesMendEachOther`, `TestOneCopyIsEnoughToReadAndToRebuildFrom` and, expected to fail, `TestABlobOutlivesEveryDiskThatItReached`, in internal/blob/blobserver

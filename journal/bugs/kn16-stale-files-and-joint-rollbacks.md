@@ -1,6 +1,6 @@
 # KN16: Log replicas that go back together, and cluster files that lack a log node
 
-- Status: fixed if any node that saw more answers. For the rest no fix is possible
+- Status: fixed; the rest is a limit ([checked](../runs/review-of-the-first-redesigns.md#limits)): disks that go back together pass if no node that saw more answers
 - Kind: lost data
 - Found by: the manual's own list of limits
 - Test: `TestLogsThatAreRolledBackTogetherWait` in test/scenario, `TestALogNodeIsNotAddedUntilEveryHostsFileListsIt` in test/contract. `TestDisksThatAreAllRolledBackServeNothingThoughNoClientTellsThem` in internal/log/sim is expected to fail

@@ -1,6 +1,6 @@
 # KN19: A gap in a source could not be filled
 
-- Status: fixed. After a loss that reaches back over 32 moves it is a limit: the operator accepted the loss, and senders are told that offsets below `first` may be gone. Nothing runs at cluster version 2 any more
+- Status: fixed; the rest is a limit ([checked](../runs/review-of-the-first-redesigns.md#limits)): after a loss that reaches back over 32 moves, senders are told only that offsets below `first` may be gone
 - Kind: lost data
 - Found by: the manual admitted it
 - Test: `TestALossLeavesNoGapInASource`, `TestAGapIsKnownAfterALossOverManyChangesOfWidth`, `TestNoWrongGapFollowsLossesOverManyMoves`, `TestNoGapIsToldBelowOneWhoseBoundsWereUnknown`, `TestASecondLossKeepsWhatWasLeftBelowAnUnknownGap`, `TestAFilledGapDoesNotOutrankLaterOffsets`, `TestLossesAfterAnUnknownGapTakeNoSourceBelowItsEvents` and `TestGapsAreFilledThroughSeveralLosses` in internal/writer, `TestKafkaAndSendFillTheGapsOfALoss` in test/kafka. Expected to fail: `TestAGapIsKnownAfterALossOverMoreMovesThanAreListed` and `TestAGapIsKnownAfterALossOverMovesFromBeforeVersion3` in internal/writer

@@ -1,6 +1,6 @@
 # KN21: A tail left out events after a rollback
 
-- Status: fixed, from cluster version 4. What only the lost history knew is a limit
+- Status: fixed; the rest is a limit ([checked](../runs/review-of-the-first-redesigns.md#limits)): nothing knows what only the lost history sent. The fix takes cluster version 4
 - Kind: wrong answer
 - Found by: the manual admitted it
 - Test: `TestATailSaysThatTheClusterWentBackAndGivesAllThatFollows` in internal/export, `TestWhatFiresAfterARestoreIsPagedAgain` and `TestWhatFiresAfterAMutedRestoreIsPagedAgain` in test/alerts, and `TestARollbackLeavesWhatFiresUntold` in internal/shard

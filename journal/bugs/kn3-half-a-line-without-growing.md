@@ -1,6 +1,6 @@
 # KN3: Without `--growing`, half a line of CSV or text was saved
 
-- Status: fixed as far as is possible: a file that was closed in mid-line, and is reopened later, is the same in every way as a finished one
+- Status: fixed; the rest is a limit ([checked](../runs/review-of-the-first-redesigns.md#limits)): a file that was closed in mid-line is the same in every way as a finished one
 - Kind: wrong answer
 - Found by: the project's own records
 - Test: `TestSendSavesNoHalfLineOfAFileInUse` in test/contract. `TestFilesThatSendCannotTellApart/KN3` in test/contract is expected to fail

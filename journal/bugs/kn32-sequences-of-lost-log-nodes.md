@@ -1,6 +1,6 @@
 # KN32: Some sequences of lost log nodes stop a log though a majority is up
 
-- Status: no fix is possible for the first two cases below. The last two are open
+- Status: open ([checked](../runs/review-of-the-first-redesigns.md#limits)): the third case below has no fix yet. The other three are limits
 - Kind: hang
 - Found by: the manual's own list of limits
 - Test: `TestTwoOfThreeResumeAloneAfterAPowerCut`, `TestALogOutlivesTheHolderOfAPledge`, `TestAVoterRestartsWhileADeadOneIsReplaced` and `TestVotersRestartBesideTwoOtherDeadNodes` in internal/log/sim are expected to fail, one for each case

@@ -1,6 +1,6 @@
 # KN33: Beside a lost zone, one more lost host stops its logs
 
-- Status: open
+- Status: a limit ([checked](../runs/review-of-the-first-redesigns.md#limits)): with three replicas, a log that has lost two refuses calls until one is back
 - Kind: hang
 - Found by: the manual's own list of limits
 - Test: `TestALogOutlivesOneMoreHostBesideALostZone` in internal/log/sim is expected to fail
@@ -13,7 +13,7 @@
 **What would work.** Five voters, two in each zone that is left: every majority is in two zones, and one more host may go. `--replicas 5` gives that only to the logs that had one voter in the lost zone.
 Growing to five and shrinking back passes through four voters with two in a zone, which needs another kind of joint configuration than the one for a swap. That was not built.
 
-**Why this is proposed as a limit.** The log has lost two of its three replicas, which is outside promise 36. Its callers are refused, so nobody is told anything false, and it resumes within 5 s of the host's start (`TestALogThatWaitsResumesOnceAMissingNodeStarts`).
+**Why this is a limit.** The log has lost two of its three replicas, which is outside promise 36. Its callers are refused, so nobody is told anything false, and it resumes within 5 s of the host's start (`TestALogThatWaitsResumesOnceAMissingNodeStarts`).
 With three replicas no node can do better, since these two histories look the same until their last step:
 
 1. Zone x is lost for good, and later one host of zone y dies. Only a third voter in y or z keeps the log going.

@@ -1,6 +1,6 @@
 # KN35: Unknown keys, and so shippers, are refused for a while after some rollbacks
 
-- Status: fixed for events with ids or times. For the others it is a limit
+- Status: fixed; the rest is a limit ([checked](../runs/review-of-the-first-redesigns.md#limits)): batches that no mark can settle are refused for a key window
 - Kind: availability
 - Found by: the manual admitted it
 - Test: `TestTimedEventsAreTakenAfterASalvageThatLacksKeys` in internal/gateway/elastic

@@ -1,6 +1,6 @@
 # KN4: A second report with the same events was skipped with exit 0
 
-- Status: fixed as far as is possible: a long twin that is no CSV still passes for a copy
+- Status: fixed; the rest is a limit ([checked](../runs/review-of-the-first-redesigns.md#limits)): a long twin that is no CSV passes for a copy, and `send` says that it skipped it
 - Kind: lost data
 - Found by: the project's own records
 - Test: `TestSendNeitherSkipsNorDoublesAFileInSilence/equal_reports` and `TestSendAsksAboutAReportThatIsWrittenAnewWithTheSameRows` in test/contract. `TestFilesThatSendCannotTellApart/KN4` in test/contract is expected to fail

@@ -1,6 +1,6 @@
 # NA1: Without TLS, whoever took a dead node's port was sent the admin token
 
-- Status: fixed for callers that have the cluster file. For the rest no fix is possible without TLS
+- Status: fixed; the rest is a limit ([checked](../runs/review-of-the-first-redesigns.md#limits)): without TLS, a caller that lacks the cluster file sends its token to whoever listens
 - Kind: security
 - Found by: a model's test
 - Test: `TestOnlyTheNodeThatWasMeantIsSentAToken` in internal/httpserver. Expected to fail: `TestAClientSendsNoTokenToWhoeverTakesAStoppedClustersPort` in test/contract

@@ -1,6 +1,6 @@
 # NT1: A retry after a long outage counted again
 
-- Status: fixed for events with times. Without them it is a limit
+- Status: fixed; the rest is a limit ([checked](../runs/review-of-the-first-redesigns.md#limits)): an event without a time counts again after the key window
 - Kind: wrong answer
 - Found by: a model's test
 - Test: `TestARetryAfterTheKeyWindowCountsOnce`, `TestTimedEventsCountOnceAfterTheKeyWindowAndAHandover` in internal/ingest and internal/gateway/elastic

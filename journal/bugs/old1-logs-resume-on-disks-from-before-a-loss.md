@@ -1,6 +1,6 @@
 # OLD1: Logs resumed on disks from before an accepted loss
 
-- Status: fixed if a node that saw more of the log answers. For the rest no fix is possible
+- Status: fixed; the rest is a limit ([checked](../runs/review-of-the-first-redesigns.md#limits)): a log resumes on old disks if no node that saw more answers
 - Kind: lost data
 - Found by: a model's reading of [REV2](rev2-an-idle-log-resumes-on-old-disks.md)'s fix, and then shown on real processes
 - Test: `TestAnIdleLogWaitsBesideThoseThatAreSuperseded` in test/scenario, `TestAfterALossAClientKnowsTheEndOfEveryLog` in internal/log/highwater, `TestALogThatWasLeftBehindMakesNoOtherSeemLossy` in internal/log/core. `TestALogWithoutAnIntactMajorityShowsOldDisks` there is expected to fail

@@ -1,6 +1,6 @@
 # PRB1: A `_bulk`'s healthy indexes count twice after another's long outage
 
-- Status: fixed for events with times. Without them it is a limit
+- Status: fixed; the rest is a limit ([checked](../runs/review-of-the-first-redesigns.md#limits)): an event without a time counts again after the key window
 - Kind: wrong answer
 - Found by: a model's outside test
 - Test: `TestAHealthyIndexCountsOnceAfterAnothersOutageOfOverADay`, `TestAHealthyIndexCountsOnceWhileKeysAreShortOfRoom`, `TestSlicesCountOnceAfterTheKeyWindow` in internal/gateway/elastic

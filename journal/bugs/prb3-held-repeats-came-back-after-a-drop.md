@@ -1,6 +1,6 @@
 # PRB3: Repeats that a paused ingest node held brought dropped documents back
 
-- Status: fixed. A repeat that arrived within 2 s of the drop is a limit
+- Status: fixed; the rest is a limit ([checked](../runs/review-of-the-first-redesigns.md#limits)): a repeat that arrived within 2 s of the drop can be saved after it
 - Kind: deleted data returns
 - Found by: a model's outside test
 - Test: `TestRepeatsThatWereHeldThroughADropStayDropped` in internal/gateway/elastic

@@ -1,6 +1,6 @@
 # PRQ1: A Parquet file that an earlier release misread is saved again
 
-- Status: no fix is possible from what is stored. The changelog has an upgrade step
+- Status: a limit ([checked](../runs/review-of-the-first-redesigns.md#limits)): a misread file looks like one that was replaced. The changelog has an upgrade step
 - Kind: wrong answer
 - Found by: a model's outside test of [PQT1](pqt1-wide-deltas-in-parquet.md)'s fix
 - Test: none

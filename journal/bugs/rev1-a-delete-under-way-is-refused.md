@@ -1,13 +1,13 @@
 # REV1: after a restore, the repeat of a delete that was under way got 409
 
-- Status: fixed for a delete that had a reply. For one that had none it is a limit
+- Status: fixed; the rest is a limit ([checked](../runs/review-of-the-first-redesigns.md#limits)): a delete that never had a reply gets 409 under its key
 - Kind: broken promise
 - Found by: a model's review of changed tests
 - Test: `TestARepeatFinishesADeleteThatWasUnderWayInTheBackup` in internal/dataset
 
 **Settled.** A delete that had a reply is finished by its positions, whatever the backup has of it. See [Repeats by position](../repeats-by-position.md).
 
-**The limit.** A delete that never had a reply gets 409 under its key, and changes nothing. Its sender was told that the outcome is unknown, and is now told to use a new key, so it has been told the truth. The two histories at the end of this page show why no node can do better.
+**The limit.** A delete that never had a reply gets 409 under its key, and changes nothing. Its sender was told that the outcome is unknown, and is now told to use a new key, so it has been told the truth. The two histories at the end of this page show that no node can do better if the backup has no trace of the delete. If it has one, the refusal is a choice.
 
 The rest of this page is from before that.
 

@@ -1,6 +1,6 @@
 # RG6: Functions gave NULL where PostgreSQL has a result
 
-- Status: fixed from cluster version 4. An event that is saved while a delete is checked, and that would have refused it, is left as if it had come just after, and the reply says so
+- Status: fixed; the rest is a limit ([checked](../runs/review-of-the-first-redesigns.md#limits)): an event in doubt that is saved while a delete is checked stays, and the reply says so. The fix takes cluster version 4
 - Kind: wrong answer
 - Test: `TestOnceWrong/RG6_NULL_for_want_of_a_result` and `TestOnceWrong/RG6_deletes` in test/reference, `TestStoredDeletesKeepTheirGaps`, `TestADeleteTakesNoEventForWantOfAResult` and `TestAnUnforcedDeleteSparesAnEventInDoubt` in internal/sql, `TestADeleteTellsOfAnEventThatItsRehearsalMissed` in internal/api, `TestARepeatedDeleteTellsOfAnEventThatItCannotDecide` and `TestDeletesAreExactForLongValuesAndObjects` in test/contract
 - Cost: one such value refuses a query that used to count it as NULL. A new delete that casts a field to a time, reads one by a template, shifts or calls `to_hex` is run as a query before and after, so it needs a query node and must be counted within 20 s. Those functions check each value once more. Such a delete is bound twice, and evaluated twice for the events that match.

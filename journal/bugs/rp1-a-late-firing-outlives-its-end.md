@@ -1,6 +1,6 @@
 # RP1: A `firing` that reached an Alertmanager after its `resolved` stayed for two hours
 
-- Status: fixed, after a tenant's drop from cluster version 4. The time until the next repeat is a limit
+- Status: fixed; the rest is a limit ([checked](../runs/review-of-the-first-redesigns.md#limits)): a late call stands until the next repeat. The fix after a tenant's drop takes cluster version 4
 - Kind: wrong answer
 - Test: those in internal/alert/repeat_test.go, test/alerts/late_test.go and test/alerts/strays_test.go; `TestADroppedTenantsTargetsGetTheirEnds` and `TestNoPutPushesOutATargetThatAwaitsAnEnd` in internal/alert. After a drop, `TestALateFiringIsEndedAfterItsTenantsDrop` and `TestADroppedTenantsEndsSpareItsNamesakesAlerts`
 - Cost: Each alert's latest end stays in the log, and is sent every 15 s, for 2 h 10 min. A dropped tenant's rules and dashboards are purged up to 2 minutes later.

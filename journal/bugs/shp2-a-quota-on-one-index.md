@@ -1,6 +1,6 @@
 # SHP2: a quota on one index made rsyslog's lines for the others count twice
 
-- Status: fixed for quotas, and for lines with ids. Without ids, a fault after some lines are saved is a limit
+- Status: fixed; the rest is a limit ([checked](../runs/review-of-the-first-redesigns.md#limits)): without ids, a fault after some lines are saved can double them
 - Kind: wrong answer
 - Found by: a model's outside test
 - Test: `TestAQuotaFailsASyslogDaemonsRequestOnlyWithNothingSaved`, `TestAQuotaDoesNotFailASyslogDaemonsRequestMidway` and `TestAQuotaDoesNotFailASyslogDaemonsRequestBetweenSlices` in internal/api/elastic, and for the rest `TestLinesWithIDsCountOnceInOtherRequests` there, and `TestRealSyslogDaemonsWithIDsCountExactlyThroughFaults` in test/contract

@@ -1,6 +1,6 @@
 # SND1: A repeat that other senders starved at a rate counted twice
 
-- Status: fixed for events with times. Without them it is a limit
+- Status: fixed; the rest is a limit ([checked](../runs/review-of-the-first-redesigns.md#limits)): an event without a time counts again after the key window
 - Kind: wrong answer
 - Found by: a model's outside test
 - Test: `TestARepeatThatAFloodStarvesForAKeyWindowCountsOnce` in internal/ingest

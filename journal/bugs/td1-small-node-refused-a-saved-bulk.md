@@ -1,6 +1,6 @@
 # TD1: A node that could not hold a `_bulk` said 413 although another had saved it, so its halves counted twice
 
-- Status: fixed. The 503 of a request that refers back further than its node has room for is a limit: nothing is acknowledged, and the message names the cause
+- Status: fixed; the rest is a limit ([checked](../runs/review-of-the-first-redesigns.md#limits)): a request that refers back further than its node has room for gets 503
 - Kind: wrong answer
 - Found by: a model's review
 - Test: `TestANodeThatCannotHoldARequestLooksForOtherTries`, `TestANodeThatCannotHoldABlockOfSnappyLooksForOtherTries` and `TestANodeThatCannotSkimARequestDoesNotCallItTooLarge` in internal/api/elastic. `TestABlockOfSnappyIsReadThroughAWindow` and `TestTheEdgeOfSnappysWindow` in internal/api/intake. `TestASmallNodeSavesALargeBulkRequestOnce` in test/contract. `TestARequestThatDoesNotUseItsLongWindowIsSaved` in internal/api/elastic. Expected to fail: `TestARequestWhoseWindowDoesNotFitGetsAFinalAnswer` in internal/api/elastic

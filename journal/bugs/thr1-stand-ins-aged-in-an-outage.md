@@ -1,6 +1,6 @@
 # THR1: Stand-ins aged while another index failed their request, and counted twice
 
-- Status: fixed for lines with times. Without them it is a limit
+- Status: fixed; the rest is a limit ([checked](../runs/review-of-the-first-redesigns.md#limits)): a line without a time counts again after the key window
 - Kind: wrong answer
 - Found by: a model's outside test
 - Test: `TestASlicesStandInCountsOnceAfterAnotherIndexsLongOutage` in internal/gateway/elastic

@@ -1,6 +1,6 @@
 # UPG2: a CSV that d33a325 had begun was not resumed
 
-- Status: fixed. What is left is a limit: `send` refuses with nothing sent, and names the flag that goes on
+- Status: fixed; the rest is a limit ([checked](../runs/review-of-the-first-redesigns.md#limits)): `send` refuses with nothing sent, and names the flag that goes on
 - Kind: broken promise
 - Found by: a model's outside test
 - Test: `TestAFileThatAnEarlierReleaseBeganWasTypedAsAWhole` in internal/filesource. Expected to fail: `TestSuchAFileIsResumedWithoutTheQueryScope`, and `TestAnAgainThatAnEarlierReleaseBeganIsResumed` in test/contract
@@ -20,7 +20,7 @@ d33a325 wrote the whole file's sample before the first batch. If that is still t
 
 ## What is left
 
-In one history d33a325 typed a column as text, for a late row, and was interrupted. In the other it typed it as numbers and was interrupted, and that row, which the sample misses, was added afterwards. The file and all its sources are the same. Only the saved events differ, and a token without the query scope may not read those. So `send` refuses, and names the flag.
+In one history d33a325 typed a column as text, for a late row, and was interrupted. In the other it typed it as numbers and was interrupted, and that row, which the sample misses, was added afterwards. The file and all its sources are the same. Only the saved events differ, and a token without the query scope may not read those. So `send` refuses, and names the flag. Its message says what the saved rows' values are, and not which type they were saved as, which it can't know.
 
 A node could tell the two apart. That needs a new call, and was not tried.
 

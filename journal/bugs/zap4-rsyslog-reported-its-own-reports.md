@@ -1,6 +1,6 @@
 # ZAP4: One refused line made rsyslog report its own reports without end
 
-- Status: fixed. The `interleaved` errorfile is a limit: rsyslog is told of the loss, and logs it
+- Status: fixed; the rest is a limit ([checked](../runs/review-of-the-first-redesigns.md#limits)): rsyslog logs the loss, but its `interleaved` errorfile stays empty
 - Kind: broken promise
 - Found by: a model's outside test
 - Test: `TestRsyslogsReportOfALossCausesNoOther` and `TestRsyslogIsToldOfEachLineThatLeavesNothing` in internal/gateway/elastic

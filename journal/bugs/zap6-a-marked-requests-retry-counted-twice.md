@@ -1,6 +1,6 @@
 # ZAP6: After a lost reply, rsyslog's retry in the same bytes counted twice
 
-- Status: fixed for lines with ids. Without them it is a limit
+- Status: fixed; the rest is a limit ([checked](../runs/review-of-the-first-redesigns.md#limits)): without ids, a lost reply can double a daemon's request
 - Kind: wrong answer
 - Found by: a model's outside test
 - Test: `TestLinesWithIDsCountOnceInOtherRequests` in internal/gateway/elastic, and `TestRealSyslogDaemonsWithIDsCountExactlyThroughFaults` in test/contract
