@@ -23,7 +23,7 @@ The warning for an object is a term of its own in the filter, which is always tr
 
 Lookalikes are not hinted, because the answer would then depend on what a node had been asked before. Where every ordered value reaches the answer, the rows themselves are checked, which leaves `ORDER BY t, service` as it was. Otherwise a probe in the filter sees each selected event, and only for a field that has held strings. So `max(duration_ms)` has none.
 
-A later sort key under a `LIMIT` gets no probe. The first key lets the scan skip blocks, so the probe's result would depend on how events are stored.
+A later sort key under a `LIMIT` at first went only by the returned rows. That was wrong: a page was then no part of the order without the `LIMIT`, so paging could repeat one row and miss another. A plain probe won't do, since a first key of `time` lets the scan skip blocks, and the result would depend on how events are stored. Never skipping would slow each `ORDER BY time DESC, id`. But a value that does not begin like a time or an array has the same place in both orders. So the statement starts again with `TieOption`, which probes every selected event, only if a returned row has such a beginning. A key that the answer does not show has a second kind of probe for that, which sees at least the returned rows.
 
 ## What it costs
 

@@ -83,7 +83,7 @@ func newEvents(p *Partial) *events {
 	e.orderKeys = slices.Compact(e.orderKeys)
 	if len(plan.OrderBy) > 0 {
 		switch first := plan.OrderBy[0]; {
-		case first.Expr.Op != sql.OpSlot || !plan.Keys[first.Expr.Slot].IsTime():
+		case first.Expr.Op != sql.OpSlot || !plan.Keys[first.Expr.Slot].IsTime() || plan.Ordering.SeesAll:
 			e.byTime = notByTime
 		case !first.Desc:
 			e.byTime = oldestFirst

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/engine"
 	"github.com/lanternwatch/shardlog/internal/query/leaf"
 	"github.com/lanternwatch/shardlog/internal/shard"
@@ -101,7 +102,7 @@ const maxFieldHints = 256
 // checkOrder returns a replan if the result was ordered by content though a field has lookalikes. A composite
 // statement may order any column of its scans.
 func checkOrder(plan *sql.Plan, result *engine.Result, inComposite bool) error {
-	fields := plan.Ordering.ProbedLookalikes(result.Raised)
+	fields, tieBreakers := plan.Ordering.RaisedBy(sql.LookalikeProbe, result.Raised), plan.Ordering.RaisedBy(sql.TieProbe, result.Raised)
 	for _, c := range plan.Ordering.Columns {
 		at := c.Index
 		if at < 0 {
@@ -109,10 +110,13 @@ func checkOrder(plan *sql.Plan, result *engine.Result, inComposite bool) error {
 		}
 		if at >= 0 && (c.IsSortKey || inComposite) && sql.MixesLookalikes(result.Rows, at) {
 			fields = append(fields, c.Fields...)
+		} else if at >= 0 && c.BreaksTies && slices.ContainsFunc(result.Rows, func(row []value.Value) bool { return sql.HasContentStart(row[at]) }) {
+			tieBreakers = append(tieBreakers, c.Fields...)
 		}
 	}
-	if fields == nil {
+	if fields == nil && tieBreakers == nil {
 		return nil
 	}
-	return &replan{byBytes: fields, dataset: plan.Dataset}
+	hinted := append(sql.Map(tieBreakers, sql.TieOption), sql.Map(tieBreakers, sql.StringOption)...)
+	return &replan{hinted: hinted, byBytes: fields, dataset: plan.Dataset}
 }

@@ -122,3 +122,34 @@ func TestAFieldWithALookalikeIsOrderedByItsBytes(t *testing.T) {
 		}
 	}
 }
+
+// BRK2. Each page must be a part of the one order, though the lookalike is in an old block and on no page.
+func TestALaterSortKeySeesLookalikesBeyondTheLimit(t *testing.T) {
+	c := newCluster(t, 2, 1)
+	for n, a := range map[int64]string{9: "[9]", 10: "[10]"} { // Each batch's second event has the same time.
+		c.sendEvents(fields{"g": int64(2)}, fields{"g": int64(1), "n": n, "a": a})
+	}
+	answers := map[string][2]string{
+		"SELECT n FROM d ORDER BY g, a LIMIT 1":                             {"[[9]]", "[[10]]"},
+		"SELECT a FROM d ORDER BY g, a LIMIT 1 OFFSET 1":                    {"[[[10]]]", "[[[9]]]"},
+		"SELECT a FROM d GROUP BY a ORDER BY min(g), a LIMIT 2":             {"[[[9]] [[10]]]", "[[[10]] [[9]]]"},
+		"SELECT a FROM d ORDER BY time DESC, a LIMIT 1":                     {"[[[9]]]", "[[[10]]]"},
+		"SELECT n FROM d ORDER BY time DESC, a LIMIT 1":                     {"[[9]]", "[[10]]"},
+		"SELECT n FROM (SELECT * FROM d ORDER BY time DESC, a LIMIT 1) top": {"[[9]]", "[[10]]"},
+	}
+	for stage := range 2 {
+		if stage == 1 {
+			c.sendEvents(fields{"g": int64(2), "a": "[5 up"})
+		}
+		for range 3 {
+			for text, rows := range answers {
+				if a := c.expect(text, rows[stage]); len(a.Warnings) > 0 {
+					t.Errorf("%s warns %q", text, a.Warnings)
+				}
+			}
+			if got, want := fmt.Sprint(c.scan("SELECT * FROM d ORDER BY time DESC, a LIMIT 1").Rows[0][1]), []string{"[9]", "[10]"}[stage]; got != want {
+				t.Errorf("with *, the first row has %s, want %s", got, want)
+			}
+		}
+	}
+}

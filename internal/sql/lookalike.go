@@ -13,7 +13,7 @@ import (
 
 // IsLookalike reports whether v is such text.
 func IsLookalike(v value.Value) bool {
-	return v.Kind() == value.KindString && BeginsLikeContent(v.Str()) && ContentOf(v) == PlainText
+	return HasContentStart(v) && ContentOf(v) == PlainText
 }
 
 // BeginsLikeContent reports whether s begins as a time or an array does.
@@ -29,23 +29,37 @@ func OrderOfPair(a, b value.Value) int {
 	return ByContent.Order(a, b)
 }
 
-// LookalikeProbe is always true, and raises its warning bit for a lookalike.
-var LookalikeProbe = &Function{Params: takes(tAny), Result: tBool, AcceptsNull: true,
-	EvalChecked: func(v, _, _ value.Value) (value.Value, Problem) {
-		if IsLookalike(v) {
-			return value.Bool(true), UnsuitableValue
-		}
-		return value.Bool(true), NoProblem
-	}}
+// HasContentStart is BeginsLikeContent for any value. A value without it has the same place in the order by content and by bytes.
+func HasContentStart(v value.Value) bool {
+	return v.Kind() == value.KindString && BeginsLikeContent(v.Str())
+}
+
+// A probe is always true. LookalikeProbe raises its warning bit for a lookalike, and TieProbe for a time or an array too.
+var LookalikeProbe, TieProbe = newProbe(IsLookalike), newProbe(HasContentStart)
+
+// IsProbe reports whether e is a call of a probe.
+func (e *Expr) IsProbe() bool { return e.Fn == LookalikeProbe || e.Fn == TieProbe }
+
+func newProbe(raises func(value.Value) bool) *Function {
+	return &Function{Params: takes(tAny), Result: tBool, AcceptsNull: true,
+		EvalChecked: func(v, _, _ value.Value) (value.Value, Problem) {
+			if raises(v) {
+				return value.Bool(true), UnsuitableValue
+			}
+			return value.Bool(true), NoProblem
+		}}
+}
 
 // Ordering says where a plan orders fields' strings by their content.
 type Ordering struct {
 	// Unseen are the fields whose order decides what the answer shows, while most of their values never reach it.
-	// Each that has StringOption has one of Probes, which are calls of LookalikeProbe in the plan's filter.
+	// Each that has StringOption has one of Probes, which are in the plan's filter.
 	Unseen []string
 	Probes []*Expr
 	// Columns are those of the answer that go by content.
 	Columns []OrderedColumn
+	// SeesAll keeps a scan from skipping the events that can't be among the first by time. See TieOption.
+	SeesAll bool
 }
 
 // OrderedColumn is a column of an answer that passes on the strings of some fields.
@@ -55,12 +69,14 @@ type OrderedColumn struct {
 	Fields []string
 	// IsSortKey is unset if only a composite statement that reads the answer may order it.
 	IsSortKey bool
+	// BreaksTies is set for a later sort key under a LIMIT or an OFFSET, unless its fields have TieOption.
+	BreaksTies bool
 }
 
-// ProbedLookalikes returns the fields in which the probes have met a lookalike, given the scan's warnings.
-func (o *Ordering) ProbedLookalikes(w Warnings) (fields []string) {
+// RaisedBy returns the fields for which one kind of probe has raised its bit, given the scan's warnings.
+func (o *Ordering) RaisedBy(kind *Function, w Warnings) (fields []string) {
 	for _, probe := range o.Probes {
-		if w&probe.Warn != 0 {
+		if probe.Fn == kind && w&probe.Warn != 0 {
 			fields = append(fields, probe.Args[0].Name)
 		}
 	}

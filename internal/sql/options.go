@@ -35,6 +35,10 @@ func ObjectOption(field string) string { return optionMark + "object " + field }
 // StringOption says that a field is a string in some events, so that a plan which orders it must look for lookalikes.
 func StringOption(field string) string { return optionMark + "string " + field }
 
+// TieOption says that a field breaks ties under a LIMIT, and has text that begins as a time or an array does.
+// The plan then looks for lookalikes in every selected event, so it can't stop at the first that it needs.
+func TieOption(field string) string { return optionMark + "ties " + field }
+
 // BytesOption has a field's strings ordered by their bytes, because it has a lookalike. See IsLookalike.
 func BytesOption(field string) string { return optionMark + "bytes " + field }
 

@@ -3,7 +3,7 @@
 - Status: fixed
 - Kind: wrong answer
 - Found by: a model's outside test of KN11's fix
-- Test: `TestAgainstPostgreSQL/orders_agree` in test/reference, `TestAFieldWithALookalikeIsOrderedByItsBytes` in internal/query
+- Test: `TestAgainstPostgreSQL/orders_agree` in test/reference, `TestAFieldWithALookalikeIsOrderedByItsBytes` and `TestALaterSortKeySeesLookalikesBeyondTheLimit` in internal/query
 - Cost: such a comparison parses each value, and skips no blocks
 
 ## How it showed

@@ -27,7 +27,7 @@ func shortcutFor(e *sql.Expr, want bool) shortcut {
 	if test, ok := e.TextTest(); ok {
 		return byTest(test, want)
 	}
-	if e.Fn == sql.LookalikeProbe && want {
+	if e.IsProbe() && want {
 		return byBeginning
 	}
 	if e.Op == sql.OpIn {
@@ -125,7 +125,7 @@ func (p *evaluated) takeShortcut(s *Scanner, rows Selection, passes *PerRow) Sel
 	if len(parts) != 1 || parts[0].Kind != block.String {
 		return rows
 	}
-	ifAbsent := uint32(OneIf(p.expr.Fn == sql.LookalikeProbe)) // The other tests are NULL for a row without the field.
+	ifAbsent := uint32(OneIf(p.expr.IsProbe())) // The other tests are NULL for a row without the field.
 	for _, r := range rows {
 		passes[r%ChunkRows] = ifAbsent
 	}

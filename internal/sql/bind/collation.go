@@ -78,29 +78,49 @@ func (b *builder) PlanOrdering(plan *sql.Plan) {
 		if c.Expr == nil {
 			continue
 		}
-		isSortKey := slices.ContainsFunc(plan.OrderBy, func(key sql.SortKey) bool { return key.Expr == c.Expr })
 		if fields := fieldsByContent(nil, c.Expr); fields != nil && !plan.Star {
-			o.Columns = append(o.Columns, sql.OrderedColumn{Index: i, Fields: fields, IsSortKey: isSortKey})
+			o.Columns = append(o.Columns, sql.OrderedColumn{Index: i, Fields: fields})
 		}
 	}
 	unseen, isCut := b.ordered, plan.Limit != sql.NoLimit || plan.Offset > 0
+	var tieBreakers []string // those that the answer does not show
 	for i, key := range plan.OrderBy {
 		fields := fieldsByContent(nil, key.Expr)
-		isShown := !plan.Star && slices.ContainsFunc(plan.Columns, func(c sql.Column) bool { return c.Expr == key.Expr })
+		if fields == nil {
+			continue
+		}
+		if plan.Star && key.Expr.IsField() && isCut {
+			o.Columns = append(o.Columns, sql.OrderedColumn{Index: -1, Fields: fields})
+		}
+		shown := slices.IndexFunc(o.Columns, func(c sql.OrderedColumn) bool {
+			return c.Index >= 0 && plan.Columns[c.Index].Expr == key.Expr || c.Index < 0 && key.Expr.IsField() && c.Fields[0] == key.Expr.Name
+		})
+		// A later key is spared the search for lookalikes until one of the values that it orders has a content's start.
+		breaksTies := isCut && i > 0
+		if breaksTies && !slices.ContainsFunc(fields, func(name string) bool { return !b.options.Has(sql.TieOption(name)) }) {
+			breaksTies, o.SeesAll = false, true
+		}
+		if shown >= 0 {
+			o.Columns[shown].IsSortKey, o.Columns[shown].BreaksTies = true, breaksTies
+		}
 		switch {
-		case isCut && i == 0, !isCut && !isShown:
+		case shown >= 0 && (breaksTies || !isCut): // The answer's rows are checked.
+		case breaksTies:
+			tieBreakers = append(tieBreakers, fields...)
+		default:
 			unseen = append(unseen, fields...)
-		case plan.Star && key.Expr.IsField() && fields != nil:
-			// A later key only breaks ties. A probe for it would depend on which blocks the first key lets the scan skip.
-			o.Columns = append(o.Columns, sql.OrderedColumn{Index: -1, Fields: fields, IsSortKey: true})
 		}
 	}
-	o.Unseen = slices.Compact(slices.Sorted(slices.Values(unseen)))
-	for _, name := range o.Unseen {
-		if b.options.Has(sql.StringOption(name)) {
-			o.Probes = append(o.Probes, b.call("unless_lookalike", sql.LookalikeProbe, b.Field(name)))
+	addProbes := func(name string, probe *sql.Function, fields []string) {
+		for _, field := range slices.Compact(slices.Sorted(slices.Values(fields))) {
+			if b.options.Has(sql.StringOption(field)) {
+				o.Probes = append(o.Probes, b.call(name, probe, b.Field(field)))
+			}
 		}
 	}
+	addProbes("unless_lookalike", sql.LookalikeProbe, unseen)
+	addProbes("unless_content", sql.TieProbe, tieBreakers)
+	o.Unseen = slices.Compact(slices.Sorted(slices.Values(slices.Concat(unseen, tieBreakers))))
 	if o.Probes != nil && plan.Filter != nil {
 		plan.Filter = b.logic(sql.OpAnd, append(conjuncts(nil, plan.Filter), o.Probes...)...)
 	} else if o.Probes != nil {

@@ -43,7 +43,7 @@ func membersOf(field string) sql.Derived {
 
 // readsAsObject reports whether e passes over no object in its arguments: it reads them as such, or gives no value of the statement.
 func readsAsObject(e *sql.Expr) bool {
-	return e.Fn == functions.FieldType || e.Fn == sql.LookalikeProbe || (e.IsCall("parse_json") || e.IsCall("field_to_json")) && e.Args[0].IsField()
+	return e.Fn == functions.FieldType || e.IsProbe() || (e.IsCall("parse_json") || e.IsCall("field_to_json")) && e.Args[0].IsField()
 }
 
 // passedOverObject is always true. It warns of the field that its first argument names if its second is true.

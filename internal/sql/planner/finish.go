@@ -140,6 +140,9 @@ func fingerprint(p *sql.Plan, identity []byte) sql.Fingerprint {
 				text = fmt.Appendln(text, "column", c.Expr)
 			}
 		}
+		if p.Ordering.SeesAll {
+			text = fmt.Appendln(text, "sees all")
+		}
 		for _, key := range p.OrderBy {
 			text = fmt.Appendln(text, "order", key.Expr, key.Desc, key.NullsFirst)
 		}
