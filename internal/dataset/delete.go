@@ -42,6 +42,9 @@ type Deletion struct {
 	Count func(ctx context.Context, where string, meaning shard.Meaning) (int64, error)
 	// CountInDoubt, if set, counts the matching events that PostgreSQL may keep.
 	CountInDoubt func(context.Context, shard.Meaning) (count int64, reasons []string, err error)
+
+	// mayPredateDialect is set for the repeat of a delete that may have been accepted before cluster version 4.
+	mayPredateDialect bool
 }
 
 // checkOwner keeps a cluster on cloned or old disks from acknowledging a removal, which the current disks would not have.

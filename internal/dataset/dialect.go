@@ -10,45 +10,71 @@ import (
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/sql"
 	"github.com/lanternwatch/shardlog/internal/sql/planner"
+	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
+const sameMeaningAdvice = "in IS NULL, name an object's members with dots, or a plain value as x::text; " +
+	"write to_timestamp(x::numeric), and cast the arguments of greatest, least and array_replace. Nothing was deleted"
+
 var errNeedsDialect = apierr.New(apierr.BadQuery, "the build before this one would give the condition another meaning: "+
-	"send the delete again after 'shardlog upgrade finalize'. Until then, name an object's members with dots in IS NULL, "+
-	"write to_timestamp(x::numeric), and cast the arguments of greatest, least and array_replace. Nothing was deleted")
+	"send the delete again after 'shardlog upgrade finalize'. Until then, "+sameMeaningAdvice)
+
+var errUnknownDialect = apierr.New(apierr.Conflict, "the delete at these positions may have come before 'shardlog upgrade finalize', "+
+	"which changed what this condition means. Send the positions with a condition that says what it took: "+sameMeaningAdvice)
 
 // storedMeaning returns the meaning to store for a condition that was read in the current dialect.
 // Before cluster version 4 that is the dialect before, and only if the condition means the same there.
+// So must the repeat of a delete that may be from then.
 func (c *Client) storedMeaning(ctx context.Context, id shard.DatasetID, shards []logtypes.Shard, d Deletion, meaning shard.Meaning,
 	condition *sql.Condition) (shard.Meaning, error) {
-	if c.ClusterVersion() >= version.V4 {
-		if d.Force {
+	if finalized := c.ClusterVersion() >= version.V4; !finalized || d.mayPredateDialect {
+		changed, err := c.hasChangedMeaning(ctx, id, shards, d.Where, meaning.Resolved, condition)
+		switch {
+		case err != nil:
+			return meaning, err
+		case changed && finalized:
+			return meaning, errUnknownDialect
+		case changed:
+			return meaning, meaningFault{errNeedsDialect}
+		case !finalized:
+			meaning.Dialect = uint8(sql.DialectTyped)
 			return meaning, nil
 		}
-		return c.beyondDoubt(ctx, id, d.Where, meaning)
 	}
-	meaning.Dialect = uint8(sql.DialectTyped)
-	err := c.Planning(ctx, id.Tenant, func() error {
-		current, err := planner.NewCondition(ctx, sql.CurrentDialect, d.Where, sql.Options(meaning.Resolved).With(sql.NoObjects))
+	if d.Force {
+		return meaning, nil
+	}
+	return c.beyondDoubt(ctx, id, d.Where, meaning)
+}
+
+// hasChangedMeaning reports whether the dialect before the current one may give a condition another result for some event of the dataset.
+func (c *Client) hasChangedMeaning(ctx context.Context, id shard.DatasetID, shards []logtypes.Shard, where string, resolved map[string]string,
+	condition *sql.Condition) (changed bool, err error) {
+	err = c.Planning(ctx, id.Tenant, func() error {
+		current, err := planner.NewCondition(ctx, sql.CurrentDialect, where, sql.Options(resolved).With(sql.NoObjects))
 		if err != nil {
 			return err
 		}
-		if earlier, err := planner.NewCondition(ctx, sql.DialectTyped, d.Where, meaning.Resolved); err != nil || !earlier.SameAs(current) {
-			return meaningFault{errNeedsDialect}
-		}
+		earlier, err := planner.NewCondition(ctx, sql.DialectTyped, where, resolved)
+		changed = err != nil || !earlier.SameAs(current)
 		return nil
 	})
-	if err != nil || condition.TypeTested == nil && !condition.PicksByContent {
-		return meaning, err
+	if err != nil || changed || condition.TypeTested == nil && !condition.PicksByContent {
+		return changed, err
 	}
 	known := Fields{}
 	if err := c.askFields(ctx, shards, shard.AskFields{Dataset: id, All: true}, known); err != nil {
-		return meaning, err
+		return false, err
 	}
 	mayBeString := func(name string) bool { return known[name]&shard.String != 0 || known.mayBeUnlisted(name) }
-	if slices.ContainsFunc(condition.TypeTested, known.mayBeObject) || condition.PicksByContent && slices.ContainsFunc(condition.Named, mayBeString) {
-		return meaning, meaningFault{errNeedsDialect}
-	}
-	return meaning, nil
+	return slices.ContainsFunc(condition.TypeTested, known.mayBeObject) || condition.PicksByContent && slices.ContainsFunc(condition.Named, mayBeString), nil
+}
+
+// NoteFinalized tells every shard that cluster version 4 is active, so that it knows the dialect of the deletes that follow.
+func (c *Client) NoteFinalized(ctx context.Context) error {
+	return writer.ForEach(make([]struct{}, c.Layout.Shards), func(s int, _ struct{}) error {
+		return c.Step(ctx, logtypes.Shard(s), &shard.NoteFinalized{})
+	})
 }
 
 // beyondDoubt adds sql.BeyondDoubt to the meaning of a condition that some event could leave in doubt.

@@ -36,3 +36,39 @@ func TestTheNewDialectWaitsForItsClusterVersion(t *testing.T) {
 		}
 	})
 }
+
+// Before version 4, IS NOT NULL left the events whose field is an object. A repeat of such a delete must not take them.
+func TestARepeatByPositionsIsNotReadInALaterDialect(t *testing.T) {
+	for _, upgrade := range []string{"before the batch", "before the delete", "after the delete"} {
+		eachRollback(t, func(s *story, goBack func(cut)) {
+			active, ctx := version.V3, s.t.Context()
+			if upgrade == "before the batch" {
+				active = version.V4
+			}
+			s.ClusterVersion = func() version.Cluster { return active }
+			batch := shard.Batch{Key: shard.KeyOf("fields"), Keyed: true}
+			fields := []shard.Field{{Name: "error", Types: shard.String}, {Name: "error.code", Types: shard.Number}, {Name: "n", Types: shard.Number}}
+			must(s.Save(ctx, id, must(s.Route(ctx, id, batch.Key)), writer.Block{Bytes: []byte("x"), Upload: shard.Upload{Rows: 1}, Batches: []shard.Batch{batch}, Fields: fields}))
+			if upgrade == "before the delete" {
+				active = version.V4
+				must(0, s.NoteFinalized(ctx))
+			}
+			before := s.now()
+			// This stands for the last release's delete, whose condition this build would refuse at version 3.
+			positions := must(s.Delete(ctx, id, Deletion{Where: "n = 1"}))
+			active = version.V4
+			must(0, s.NoteFinalized(ctx))
+			goBack(before)
+			must(0, s.NoteFinalized(ctx))
+			for where, hasChanged := range map[string]bool{
+				"error IS NOT NULL": true, "typeof(error) <> 'number'": true, "to_timestamp(n) < '2026-03-21'": true,
+				"n IS NOT NULL": false, "error::text IS NOT NULL": false, "error.code IS NOT NULL": false,
+			} {
+				_, err := s.Delete(ctx, id, Deletion{Where: where, Force: true, Positions: positions})
+				if refused := hasChanged && upgrade == "after the delete"; refused && !errors.Is(err, errUnknownDialect) || !refused && err != nil {
+					s.t.Errorf("the repeat of %s with an upgrade %s got %v", where, upgrade, err)
+				}
+			}
+		})
+	}
+}

@@ -40,7 +40,7 @@ func (c *Client) repeatByPositions(ctx context.Context, id shard.DatasetID, d De
 	if err != nil {
 		return nil, err
 	}
-	lost, err := c.findLost(ctx, id, max(s.Span, 1), d.Positions)
+	lost, finalized, err := c.findLost(ctx, id, max(s.Span, 1), d.Positions)
 	switch {
 	case err != nil:
 		return nil, err
@@ -50,6 +50,7 @@ func (c *Client) repeatByPositions(ctx context.Context, id shard.DatasetID, d De
 		return nil, writer.NotFound(id)
 	}
 	d.Key, d.KeyTime = rand.Text(), 0
+	d.mayPredateDialect = !finalized
 	if _, err := c.delete(writer.WithEpoch(ctx, guard.Epoch), id, d, lost); err != nil {
 		return nil, err
 	}
@@ -57,7 +58,8 @@ func (c *Client) repeatByPositions(ctx context.Context, id shard.DatasetID, d De
 }
 
 // findLost returns the BeforeHistory for each shard of the read set that has lost its position.
-func (c *Client) findLost(ctx context.Context, id shard.DatasetID, span uint32, positions writer.Positions) (writer.Bounds, error) {
+// It also reports whether the home, which fixed the delete's dialect, knows that cluster version 4 was active by then.
+func (c *Client) findLost(ctx context.Context, id shard.DatasetID, span uint32, positions writer.Positions) (writer.Bounds, bool, error) {
 	shards := c.Layout.ReadSet(id, span)
 	answers := make([]shard.AskStanding, len(shards))
 	err := writer.ForEach(shards, func(i int, at logtypes.Shard) error {
@@ -77,5 +79,5 @@ func (c *Client) findLost(ctx context.Context, id shard.DatasetID, span uint32, 
 			lost[shards[i]] = q.BeforeHistory
 		}
 	}
-	return lost, err
+	return lost, answers[0].Finalized, err
 }

@@ -236,6 +236,7 @@ type ListRequirer interface {
 type Shards interface {
 	ListRequirer
 	RequiredList(context.Context) (logtypes.Position, error)
+	NoteFinalized(context.Context) error
 	ResumeRetention(context.Context, shard.DatasetID) error
 }
 

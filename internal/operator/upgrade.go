@@ -30,13 +30,20 @@ func (o *Operator) FinalizeUpgrade(ctx context.Context) (version.Cluster, error)
 	if err != nil {
 		return 0, err
 	}
-	if target <= o.View.ClusterVersion() {
-		return target, nil
+	if target > o.View.ClusterVersion() {
+		if _, err := o.callEvery(ctx, members, http.MethodPut, "/v1/node/version", fmt.Sprintf(`{"floor": %d}`, target)); err != nil {
+			return 0, err
+		}
+		if err := o.admin.RaiseClusterVersion(ctx, target); err != nil {
+			return target, err
+		}
 	}
-	if _, err := o.callEvery(ctx, members, http.MethodPut, "/v1/node/version", fmt.Sprintf(`{"floor": %d}`, target)); err != nil {
-		return 0, err
+	if target >= version.V4 {
+		ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+		defer cancel()
+		_ = o.Shards.NoteFinalized(ctx) // A shard that is out hears with its next batch.
 	}
-	return target, o.admin.RaiseClusterVersion(ctx, target)
+	return target, nil
 }
 
 // commonVersion returns the latest version of the members' builds, if all have the same.

@@ -80,7 +80,7 @@ func (a *Arrivals) follow(record Record, e logtypes.Entry) (added *Block, _ erro
 		a.hideAll(r.Dataset, e)
 	case *Compaction, *Restamp, *Searched, *SaveSlice, *Announce, *Hasten, *ForgetFields, *Postpone,
 		*Configure, *Converge, *Narrow, *Drop, *Enlist, *Advance, *ForgetSource, *ExpireSources, *Claim, *Abandon, *FenceClaims, *NoteSurvivors,
-		*Mark, *Checkpoint, *Pin, *Evict, *Release, *Collected, *RequireList, *Heartbeat, *Stall, *NoteCall, *AbortKey, *RuleRecord,
+		*Mark, *Checkpoint, *Pin, *Evict, *Release, *Collected, *RequireList, *Heartbeat, *Stall, *NoteCall, *NoteFinalized, *AbortKey, *RuleRecord,
 		*Suspend, *Salvage, *ReconcileSources, *Resume, *Spare, *Cleared, *BeginEpoch, *EndReplays, *HoldOrphans, *DiscardGivenUp, *LiftHold, *NoteRemoval:
 	// These hide no row.
 	default:

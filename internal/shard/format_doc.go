@@ -155,6 +155,8 @@ package shard
 //   - 209, in Delivered: The 16-byte keys of the resolves that PagerDuty is still owed.
 //   - 210, in PurgeTenant: Empty. Deleted rules stay for the repeats and resolves that they owe.
 //   - 102, in Salvage, from version 3 as are the next five: Nothing. The datasets keep their retired deletes.
+//   - 150, in Data; snapshot, from version 4: Nothing, and it says that this version is active; the position of
+//     the first record that said so. The record NoteFinalized (101) has no fields, and says the same.
 //   - 160, in Delete; dataset; catalog; Resume, from version 4: A flag and the history from which blocks are spared; the history
 //     of each block, and those two for each delete; the history of new blocks; nothing, and it sets that. A Compaction of
 //     blocks of several histories is void (`Stale`).

@@ -80,6 +80,7 @@ func (r *Data) code(c *codec.Codec) {
 		codec.Optional(tagSources, slices.ContainsFunc(r.Batches, hasOffsets), r.codeOffsets),
 		codec.Optional(tagReplacement, r.Replaces != nil, func(c *codec.Codec) { codec.Pointee(c, &r.Replaces).code(c) }),
 		triesSection(r.Batches),
+		codec.FlagSection(tagFinalized, &r.Finalized),
 		codec.Optional(tagVintage, r.Vintage != nil, func(c *codec.Codec) { codec.Pointee(c, &r.Vintage).code(c) }),
 		r.marksSection(),
 	)

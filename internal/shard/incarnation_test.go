@@ -175,7 +175,7 @@ var sentToNoIncarnation = []any{
 	&Purge{}, &rules.PurgeTenant{},
 	&rules.ResolvesTaken{}, &rules.SkipOutage{}, &rules.RollCall{}, // no later rule has their keys or names, and a stray roll call is answered
 	&Suspend{}, &Reconcile{}, &ReconcileSources{}, &Resume{}, &Salvage{}, &Spare{}, &Cleared{},
-	&BeginEpoch{}, &EndReplays{}, &HoldOrphans{}, &DiscardGivenUp{}, &NoteRemoval{},
+	&BeginEpoch{}, &EndReplays{}, &HoldOrphans{}, &DiscardGivenUp{}, &LiftHold{}, &NoteRemoval{}, &NoteFinalized{},
 }
 
 func TestNoRecordTouchesALaterIncarnation(t *testing.T) {

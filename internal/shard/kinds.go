@@ -71,6 +71,8 @@ var kinds = [256]kindInfo{
 	90: record[NoteSurvivors](logtypes.Adds),
 	95: record[Stall](logtypes.Adds),
 
+	101: record[NoteFinalized](logtypes.Reclaims),
+
 	52: record[rules.ForgetEnds](logtypes.Removes),
 	53: record[ForgetFields](logtypes.Reclaims),
 	70: record[rules.PutSilence](logtypes.Adds),

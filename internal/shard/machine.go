@@ -70,6 +70,7 @@ func (m *Machine) applyBy(judge func(Record) Verdict, pos logtypes.Position, at 
 	m.catalog.advance(pos, at)
 	m.dateRestore()
 	m.countService(record)
+	m.noteFinalized(record)
 	defer m.expireGuard()
 	defer m.noteApplied(record, len(encoded))
 

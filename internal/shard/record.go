@@ -59,6 +59,8 @@ type Data struct {
 	Vintage *Vintage
 	// Marks is set if the block has any: see forgotten.go. It needs cluster version 4.
 	Marks *MarkCheck
+	// Finalized says that the writer knew cluster version 4 to be active. See finalized.go.
+	Finalized bool
 }
 
 // Compaction swaps blocks for others that hold the same visible rows.

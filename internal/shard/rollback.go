@@ -44,5 +44,5 @@ func (m *Machine) rollbackSections() []codec.Section {
 	return append(m.rollbackV1Sections(), m.reconciliation.section(), lossesSection(&m.reconciliation.homeLosses),
 		m.salvageSection(), codec.Optional(tagEpoch, m.guard.Epoch != 0, m.guard.code),
 		codec.Optional(tagRemovedInAbsence, len(m.removedInAbsence) > 0, m.codeRemovedInAbsence), timeSection(tagVintage, &m.epochBegunBy),
-		m.lineage.section(), codec.FlagSection(tagLostDeletes, &m.hasLostKeys))
+		m.lineage.section(), m.lineage.finalizedSection(), codec.FlagSection(tagLostDeletes, &m.hasLostKeys))
 }

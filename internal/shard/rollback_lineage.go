@@ -22,6 +22,8 @@ type lineage struct {
 	regained []Salvaged
 	// marked has the histories whose blocks can be told from all earlier ones.
 	marked []uint64
+	// finalized is the first position at which cluster version 4 is known to have been active, or zero.
+	finalized logtypes.Position
 }
 
 // keepLineage comes before a restore ends the shard's history, and begins the one at start.
@@ -61,9 +63,12 @@ type AskStanding struct {
 	Standing Standing
 	// BeforeHistory is as in Delete, if the position is Lost.
 	BeforeHistory uint64
+	// Finalized says that the position is known to have come after version 4 became active.
+	Finalized bool
 }
 
 func (q *AskStanding) answer(m *Machine) {
+	q.Finalized = m.lineage.wasFinalized(q.Position)
 	if now := m.catalog.Position; q.Position.History() == now.History() {
 		if q.Position <= now {
 			q.Standing = Kept
@@ -78,6 +83,9 @@ func (q *AskStanding) answer(m *Machine) {
 		return
 	}
 	gap := gaps[max(i, 0)]
+	if abandoned {
+		q.Finalized = m.lineage.wasFinalized(gap.Kept)
+	}
 	reached := m.reached(q.Dataset, gap)
 	switch {
 	case !abandoned && q.Position <= reached:
@@ -107,6 +115,7 @@ func (q *AskStanding) ask(c *codec.Codec) {
 func (q *AskStanding) reply(c *codec.Codec) {
 	codec.Number(c, &q.Standing)
 	codec.Number(c, &q.BeforeHistory)
+	c.Flag(&q.Finalized)
 }
 
 // Spares reports whether the delete hides no row of b, whatever its condition.

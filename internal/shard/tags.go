@@ -75,6 +75,8 @@ const (
 	tagSourceEnds  codec.Tag = 142
 	tagFenceLease  codec.Tag = 143
 
+	tagFinalized codec.Tag = 150
+
 	tagLineage     codec.Tag = 160
 	tagGaps        codec.Tag = 161
 	tagLostDeletes codec.Tag = 162

@@ -9,6 +9,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
@@ -71,6 +72,7 @@ func (c *Client) Save(ctx context.Context, id shard.DatasetID, to logtypes.Shard
 	defer end()
 	k := c.knowledge(id)
 	record := shard.Data{Dataset: id, Batches: b.Batches, Block: b.Upload, KeyWindow: c.KeyWindow, Replaces: b.replaces}
+	record.Finalized = c.ClusterVersion() >= version.V4
 	record.Block.Bytes = uint32(len(b.Bytes))
 	admitted := b.isRepeat
 	var outcome shard.Outcome
