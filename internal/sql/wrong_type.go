@@ -19,7 +19,8 @@ const ObjectWarning = wrongType + " counted as NULL: the field %s is an object i
 
 const ruleAdvice = "A rule does not decide on values that it could not read. To read them, quote the constant or cast the field, " +
 	"as in success = 'false' or to_timestamp(created / 1000). To leave them out, put the expression in try(), " +
-	"as in try(body->>'level') or sum(try(ms::numeric)), or select by type, as in WHERE typeof(ms) = 'number'"
+	"as in try(body->>'level') or sum(try(ms::numeric)), or select by type, as in WHERE typeof(ms) = 'number'. " +
+	"If another term of WHERE rules those events out, write that term first"
 
 // RuleRefusal returns an error if an answer with these warnings must not decide a rule, because it passed over
 // values that it could not read. The error names the places, and says what to write instead.
