@@ -1,6 +1,7 @@
 package query
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -35,6 +36,33 @@ func TestAnAnswerSaysWhenItsWindowReachesExpiredEvents(t *testing.T) {
 				t.Errorf("%s has the windows %+v, want a length of %v", text, a.Windows, length)
 			}
 			if slices.ContainsFunc(a.Warnings, IsExpiryWarning) != (length > 14*day) {
+				t.Errorf("%s warns %q", text, a.Warnings)
+			}
+		}
+	}
+}
+
+func TestABoundOnAGroupedSubquerysTimeIsItsWindow(t *testing.T) {
+	const day = 24 * time.Hour
+	c := newCluster(t, 2, 1)
+	c.send([]event{{time: time.Now().Add(-10 * day).UnixNano()}, {time: time.Now().Add(-time.Hour).UnixNano()}})
+	c.expire(14*day, logtypes.Shard(0))
+	const daily = "WITH daily AS (SELECT date_trunc('day', time) AS day, count(*) AS n%s FROM d GROUP BY 1%s) SELECT %s FROM daily WHERE day > now() - interval '%d days'"
+	for _, want := range []struct {
+		column, end, result string
+		days                int
+		rows                string
+		warns               bool
+	}{
+		{"", "", "count(*)", 30, "[[2]]", true},
+		{"", "", "count(*)", 5, "[[1]]", false},
+		// These depend on the groups that the bound leaves out.
+		{", count(*) OVER () AS days", "", "days", 5, "[[2]]", false},
+		{"", " ORDER BY 1 LIMIT 1", "count(*)", 5, "[[0]]", false},
+	} {
+		text := fmt.Sprintf(daily, want.column, want.end, want.result, want.days)
+		for range 3 {
+			if a := c.expect(text, want.rows); slices.ContainsFunc(a.Warnings, IsExpiryWarning) != want.warns {
 				t.Errorf("%s warns %q", text, a.Warnings)
 			}
 		}

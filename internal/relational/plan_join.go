@@ -27,6 +27,7 @@ func (p *planner) source(s source, need varSet, conditions []*pg.Node, filters [
 	switch s := s.(type) {
 	case *query:
 		p.firstRowsAsDistinctOn(s, conditions)
+		p.boundTimeBeforeGrouping(s, conditions)
 		op = p.query(s, slices.DeleteFunc(s.outputs(), func(v *variable) bool { return !need.has(v) }))
 	case *functionSource:
 		op = p.function(s)

@@ -5,6 +5,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/sql"
 	"github.com/lanternwatch/shardlog/internal/sql/bind"
 	"github.com/lanternwatch/shardlog/internal/sql/parse"
@@ -116,4 +117,39 @@ func (d direction) node(by *pg.Node) *pg.Node {
 		nulls = pg.SortByNulls_SORTBY_NULLS_FIRST
 	}
 	return pg.MakeSortByNode(by, way, nulls, 0)
+}
+
+// boundTimeBeforeGrouping copies into a grouped query each outer comparison of a constant with a key that is computed from
+// the events' time alone, as in WITH daily AS (…) SELECT … WHERE day > …. The copy leaves out only whole groups that the
+// original would. So the scan reads just that window, and can tell whether it reaches expired events.
+func (p *planner) boundTimeBeforeGrouping(q *query, conditions []*pg.Node) {
+	t := q.from.soleTable()
+	if t == nil || t.byName[sql.TimeField] == nil || !q.grouped || len(q.sets) != 1 ||
+		q.limit != nil || q.offset != nil || q.windows != nil || q.distinctOn != nil || len(q.expansions) > 0 {
+		return
+	}
+	onlyTime := setOf(t.byName[sql.TimeField])
+	for _, c := range q.columns {
+		key := p.variableOf(c.out.def)
+		if key == nil || !slices.Contains(q.keys, key) || key.slot.Type != value.TypeTime {
+			continue
+		}
+		expression := q.keyExpression(key, setOf(t.vars...))
+		if read := p.reads(expression); read.empty() || !read.within(onlyTime) {
+			continue
+		}
+		for _, condition := range conditions {
+			e := condition.GetAExpr()
+			if e == nil || p.variableOf(e.Lexpr) != c.out && p.variableOf(e.Rexpr) != c.out ||
+				p.contains(condition, func(n *pg.Node) bool { return p.variableOf(n) != nil && p.variableOf(n) != c.out }) {
+				continue
+			}
+			q.from.conditions = append(slices.Clip(q.from.conditions), p.rewrite(condition, func(n *pg.Node) *pg.Node {
+				if p.variableOf(n) == c.out {
+					return expression
+				}
+				return nil
+			}))
+		}
+	}
 }
