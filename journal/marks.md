@@ -45,13 +45,14 @@ A lookup costs events × the blocks that meet their times. It was not measured b
 
 ## Tests
 
-`TestEventsCountOnceHoweverLateTheyComeAgain` in test/simulation has what the model left out: deletes, erasure, handovers and batches without ids, beside losses, pauses and tiny rooms. 271 seeds passed. The fault checker has the feature `marks`, with three planted bugs.
+`TestEventsCountOnceHoweverLateTheyComeAgain` in test/simulation has what the model left out: deletes, erasure, handovers and batches without ids, beside losses, pauses and tiny rooms. 271 seeds passed. The fault checker has the feature `marks`, and caught each of three planted bugs: forgotten claims that leave no times, forgotten receipts that leave none, and a merge that drops the marks.
 
 ## Wrong guesses
 
 - **A batch of nothing but repeats needs no receipt.** That holds if its events have times. A timeless event's window can end before that of the request which left it out, and the request's retry then saved it again.
 - **A marked claim whose key has a receipt means a marked block.** A retry across the upgrade claims its events anew, and its key has the receipt of a block without marks. It found no mark and saved the document again. The stored clusters of earlier releases showed that. A shard now knows where its marked blocks begin, and an earlier receipt stands for its events.
 - **A request has one mark.** A large one has one for each slice if a small node saves it: [MRK1](bugs/mrk1-slices-and-the-whole-have-other-marks.md).
+- **An event that is both erased and forgotten may be saved again.** A model's outside test brought a deleted document back within 9 s, with no fault. Shards now keep the marks of erased rows for a key window. [KN8](bugs/kn8-batched-anew.md) says what is still open.
 - **The simulation found doubles after losses, twice, and both were its own.** The test log's `Lose` replays only untrimmed records. And real workers stop when a log's history changes, which the simulated compactors did not, so a merge from before the loss named blocks by reused numbers.
 
 ## What is left

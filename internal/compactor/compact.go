@@ -269,7 +269,7 @@ func (t *task) compact(ctx context.Context, j plan.Job) error {
 }
 
 func (t *task) compactRun(ctx context.Context, j plan.Job, inputs []*block.Block, decodedBytes int64) error {
-	outputs, cuts, err := t.merge(ctx, j, inputs, decodedBytes)
+	outputs, cuts, erased, err := t.merge(ctx, j, inputs, decodedBytes)
 	if errors.Is(err, block.ErrTooLarge) && len(j.Inputs) > 1 {
 		half := len(inputs) / 2
 		return errors.Join(
@@ -284,7 +284,7 @@ func (t *task) compactRun(ctx context.Context, j plan.Job, inputs []*block.Block
 		return nil
 	}
 
-	record := shard.Compaction{Dataset: t.dataset, Stamp: t.snap.Position, ListVersion: t.client.ListVersion()}
+	record := shard.Compaction{Dataset: t.dataset, Stamp: t.snap.Position, ListVersion: t.client.ListVersion(), Erased: erased}
 	for _, b := range j.Inputs {
 		record.Inputs = append(record.Inputs, b.ID)
 	}
@@ -371,20 +371,20 @@ func (t *task) fetch(ctx context.Context, j *plan.Job) ([]*block.Block, error) {
 	return slices.DeleteFunc(opened, func(b *block.Block) bool { return b == nil }), nil
 }
 
-func (t *task) merge(ctx context.Context, j plan.Job, opened []*block.Block, decodedBytes int64) (outputs []*block.Block, cuts []int64, err error) {
+func (t *task) merge(ctx context.Context, j plan.Job, opened []*block.Block, decodedBytes int64) (outputs []*block.Block, cuts []int64, erased []block.Mark, err error) {
 	inputs, visible := make([]block.MergeInput, len(opened)), 0
 	for i, b := range opened {
 		drop, err := t.hidden(ctx, j.Inputs[i], b.Header, b)
 		if err != nil {
-			return nil, nil, err
+			return nil, nil, nil, err
 		}
 		inputs[i], visible = block.MergeInput{Block: b, Drop: drop}, visible+b.Rows-drop.Count()
 	}
 	if len(opened) == 1 && decodedBytes > t.cfg.MemoryBytes/2 && visible == opened[0].Rows {
-		return opened, nil, nil // a copy, whose level says that it is not to be merged
+		return opened, nil, nil, nil // a copy, whose level says that it is not to be merged
 	}
 	if decodedBytes > t.cfg.MemoryBytes { // which only a single block can be
-		return nil, nil, errTooLarge
+		return nil, nil, nil, errTooLarge
 	}
 	effort := j.Effort(visible, decodedBytes)
 	layout := func() (block.Layout, error) { return block.Layout{}, nil }
@@ -403,16 +403,17 @@ func (t *task) merge(ctx context.Context, j plan.Job, opened []*block.Block, dec
 		return err
 	})
 	if err != nil {
-		return nil, nil, err
+		return nil, nil, nil, err
 	}
 	// The inputs are about to be deleted, so count before trusting the merge.
 	for _, b := range outputs {
 		visible -= b.Rows
 	}
 	if visible != 0 {
-		return nil, nil, fmt.Errorf("the merge is off by %d rows", visible)
+		return nil, nil, nil, fmt.Errorf("the merge is off by %d rows", visible)
 	}
-	return outputs, cuts, nil
+	erased, err = t.erasedMarks(j.Inputs, inputs)
+	return outputs, cuts, erased, err
 }
 
 // partRows is the most rows of one block that fit in memory at once.

@@ -199,6 +199,7 @@ package shard
 //     the fence, and the position of the first block with marks.
 //   - 243, in key table, from version 4: The room that young claims have passed.
 //   - 244, in AbortKey, from version 4: The times of the request's events, which are saved under other keys.
+//   - 245, in Compaction; key table, from version 4: The marks of deleted rows that it drops; those of the last key window.
 //
 // # Deletion vectors
 //

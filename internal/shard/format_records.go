@@ -106,7 +106,7 @@ func (r *Compaction) code(c *codec.Codec) {
 	codec.Number(c, &r.Stamp)
 	codeAscending(c, &r.Inputs)
 	codec.List(c, &r.Outputs, codeUpload)
-	c.Sections(listSection(&r.ListVersion))
+	c.Sections(listSection(&r.ListVersion), r.erasedSection())
 }
 
 func (r *Restamp) code(c *codec.Codec) {

@@ -206,7 +206,7 @@ func (m *memory) sections() []codec.Section {
 		})
 	}),
 		reachedSection(&m.reached), keylessSection(&m.keyless), timeSection(tagV1Rollbacks, &m.resumed), extentSection(&m.extent), m.plainSection(), m.stalled.section(), m.claims.whole.section(tagClaims), m.claims.thinned.section(tagThinnedClaims),
-		m.forgotten.section(), m.forgotten.claimsSection(), m.claims.roomSection()}
+		m.forgotten.section(), m.forgotten.claimsSection(), m.claims.roomSection(), m.erased.section()}
 }
 
 func compareBlobs(a, b BlobID) int {

@@ -17,7 +17,7 @@ const perDatasetState, perMemory, perAuditEntry, perCall, perSlice, perSliceItem
 func (m *Machine) SnapshotBytes() int {
 	bytes := m.listBytes() + perCall*m.calls.Len()
 	for id, mem := range m.memories {
-		bytes += perMemory + len(id.Name) + mem.forgotten.snapshotBytes()
+		bytes += perMemory + len(id.Name) + mem.forgotten.snapshotBytes() + perClaimed*mem.erased.count
 	}
 	for id, trail := range m.audits {
 		bytes += len(id.Name) + trail.bytes

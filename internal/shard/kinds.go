@@ -113,6 +113,7 @@ var kinds = [256]kindInfo{
 	182: question[AskSource](),
 	183: question[AskSources](),
 	220: question[AskForgotten](),
+	221: question[AskErased](),
 	227: question[AskClaims](),
 	228: question[AskClaimRoom](),
 	229: question[AskRemovals](),

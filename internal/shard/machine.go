@@ -138,6 +138,8 @@ func (m *Machine) judge(record Record) Verdict {
 		return m.abortKey(r)
 	case *Claim:
 		return m.claim(r)
+	case *Compaction:
+		return m.compact(r)
 	case *FenceClaims:
 		m.fenceClaims(r)
 	case *NoteSurvivors:

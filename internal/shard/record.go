@@ -75,6 +75,8 @@ type Compaction struct {
 	Outputs []Upload
 	// ListVersion is as in Data.
 	ListVersion logtypes.Position
+	// Erased has marks of the inputs' rows that deletes hide: see erased_marks.go. Only cluster version 4 has any.
+	Erased []EventID
 }
 
 // Restamp says that no delete up to Stamp hides any row of these blocks, which

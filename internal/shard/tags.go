@@ -107,4 +107,5 @@ const (
 	tagForgottenClaims codec.Tag = 242
 	tagClaimRoom       codec.Tag = 243
 	tagEventTimes      codec.Tag = 244
+	tagErasedMarks     codec.Tag = 245
 )

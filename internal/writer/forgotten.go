@@ -180,7 +180,7 @@ func (c *Client) lookForEvents(ctx context.Context, id shard.DatasetID, b *Block
 	if err := c.fenceClaims(ctx, id, home.Epoch, needed, max(needed, min(home.FenceAhead, record.Marks.Claimed-1))); err != nil {
 		return nil, errCannotCheck(err)
 	}
-	if err := c.lookForMarks(ctx, id, &search, sought); err != nil {
+	if err := c.lookForIDs(ctx, id, &search, sought); err != nil {
 		return nil, err
 	}
 	var conflicts []shard.Conflict

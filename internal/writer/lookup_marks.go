@@ -208,3 +208,39 @@ func (s *markSearch) note(b storedBlock, marks []block.Mark, presences []presenc
 		}
 	}
 }
+
+// lookForIDs is lookForMarks for the marks of events with ids. It also finds those whose rows were erased after a recent delete.
+func (c *Client) lookForIDs(ctx context.Context, id shard.DatasetID, s *markSearch, distinct int, likely ...logtypes.Shard) error {
+	if err := c.lookForMarks(ctx, id, s, distinct, likely...); err != nil || s.isDone() || !c.WritesMarks() {
+		return err
+	}
+	home, err := c.Metadata(ctx, id)
+	if err != nil {
+		return errCannotCheck(err)
+	}
+	// A shard is asked after its blocks were listed, so a compaction in between hides nothing.
+	err = ForEach(c.Layout.ReadSet(id, max(home.Span, 1)), func(_ int, at logtypes.Shard) error {
+		probe := shard.AskErased{Dataset: id, Since: c.LogTime().Add(-c.KeyWindow), LastDrop: home.Settings.LastDrop}
+		if _, err := shard.Ask(ctx, c.Log, at, &probe); err != nil || !probe.HasAny {
+			return err
+		}
+		all := slices.Clone(s.timeless)
+		for _, m := range s.timed {
+			all = append(all, m.mark)
+		}
+		for marks := range slices.Chunk(all, shard.MaxClaimed) {
+			q := probe
+			q.Marks = marks
+			position, err := shard.Ask(ctx, c.Log, at, &q)
+			if err != nil {
+				return err
+			}
+			s.note(storedBlock{shard: at, position: position}, q.Erased, slices.Repeat([]presence{justDeleted}, len(q.Erased)))
+		}
+		return nil
+	})
+	if err != nil {
+		return errCannotCheck(err)
+	}
+	return nil
+}

@@ -282,3 +282,40 @@ func (r *resender) check(d *dice) bool {
 	}
 	return true
 }
+
+// KN8. No fault is needed.
+func TestADeletedEventStaysDeletedAfterItsClaimAndItsRowAreGone(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		all, d := &totals{counts: map[string]float64{}}, newDice(0, 0)
+		r := &resender{world: newWorld(t, 0, all, shard.NewLedger(fewClaimsBytes))}
+		r.net.healed.Store(true)
+		r.keyWindow, r.clock = time.Hour, clocktest.Run(t, 0)
+		ctx, stop := context.WithCancel(t.Context())
+		var nodes sync.WaitGroup
+		defer nodes.Wait()
+		defer stop()
+		r.startNodes(ctx, 1, &nodes)
+		r.ship(d, shipment{[]int{deletedEvery, 6}, true})
+		if _, err := r.ingest[0].Delete(ctx, tenant, ingest.Deletion{Dataset: name, Where: fmt.Sprint("id = ", deletedEvery)}); err != nil {
+			t.Fatal(err)
+		}
+		for n := 100; n < 200; n++ {
+			r.ship(d, shipment{[]int{n}, true})
+		}
+		time.Sleep(2 * time.Minute)
+		r.ship(d, shipment{[]int{deletedEvery, 7}, true})
+		if all.counts["told of a delete"] != 1 || !r.check(d) {
+			t.Error("the resend was not told of the delete")
+		}
+
+		// Ids belong to a dataset's incarnation.
+		if err := r.ingest[0].Drop(ctx, tenant, name); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(time.Minute)
+		r.ship(d, shipment{[]int{deletedEvery, 8}, true})
+		if all.counts["told of a delete"] != 1 {
+			t.Error("after a drop, the event is still taken for deleted")
+		}
+	})
+}

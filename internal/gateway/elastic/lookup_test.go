@@ -54,6 +54,7 @@ func (f *fleet) erase(taken func(block.Row) bool) string {
 	all := shard.AskBlocks{Dataset: datasetD, Last: int64(shard.Always.To)}
 	stamp := orPanic(shard.Ask(ctx, f.logs, homeOfD, &all))
 	var inputs []block.MergeInput
+	var erased []block.Mark
 	for _, b := range all.Found.Blocks {
 		opened := orPanic(block.Open(orPanic(f.blobs.Get(ctx, b.Blob.Name(homeOfD), 0, int64(b.Bytes)))))
 		drop := make([]uint64, opened.Rows/64+1)
@@ -62,13 +63,18 @@ func (f *fleet) erase(taken func(block.Row) bool) string {
 				drop[i/64] |= 1 << (i % 64)
 			}
 		}
+		orPanic(0, opened.EachMark(opened.All(), opened.Get, func(i int, mark block.Mark) {
+			if drop[i/64]>>(i%64)&1 == 1 {
+				erased = append(erased, mark)
+			}
+		}))
 		inputs = append(inputs, block.MergeInput{Block: opened, Drop: drop})
 	}
 	merged := orPanic(ingest.Describe(orPanic(orPanic(block.NewMerge(inputs)).Write(nil, block.MaxRows, block.Small))[0].Data()))
 	merged.Upload.Blob, merged.Upload.Bytes = orPanic(c.NewBlob(ctx, homeOfD, 0)), uint32(len(merged.Bytes))
 	name := merged.Upload.Blob.Name(homeOfD)
 	orPanic(0, f.blobs.Put(ctx, name, merged.Bytes))
-	merge := &shard.Compaction{Dataset: datasetD, Stamp: stamp, Outputs: []shard.Upload{merged.Upload}}
+	merge := &shard.Compaction{Dataset: datasetD, Stamp: stamp, Outputs: []shard.Upload{merged.Upload}, Erased: erased}
 	for _, b := range all.Found.Blocks {
 		merge.Inputs = append(merge.Inputs, b.ID)
 	}
