@@ -25,8 +25,11 @@ A run without a profile failed on its own cores too.
 
 **What was tried.** The catalog was hashed only at a page's last mark, since no snapshot is taken within a page. That removed repeated work, but the test **still failed** on shared cores, in its one run. It was left out, since it would also miss a divergence that is gone again by the page's end.
 
-**Fix of the timeouts.** Any progress of a replay kept its query waiting, up to the deadline. Near the deadline, a replay now counts as progress only if its pace so far will end it in time. Otherwise the shard is named as missing,
-so the query gets 503, which clients retry, or a partial answer. The replay goes on meanwhile. A standby that starts cold goes by the same rule, in the time that is left for the second try.
+**Fix of the timeouts.** Any progress of a replay kept its query waiting, up to the deadline. Now one shard's replay may take half of the query's time. The shard is then named as missing,
+so the query gets 503, which clients retry, or a partial answer. The replay goes on meanwhile. A standby that starts cold gets half of what is left.
 
-That makes no query faster, and a replay that slows down in its last seconds can still meet the deadline. The node could instead load the log's own copy of the state, as it does when no checkpoint can be read.
+The first rule was cleverer, and **failed**: it waited for as long as the replay's pace would end it before the deadline. In one full-size run on shared cores it named the shard at least once, and one query still timed out. That was not traced.
+The rule left no time for the scan, nor for a page whose marks hold the follower's lock for seconds.
+
+This makes no query faster. The node could instead load the log's own copy of the state, as it does when no checkpoint can be read.
 That was not built: a reader skips to a checkpoint already, so such a replay needs a store that has taken none for millions of records, and the full-size test is there to show that the replay itself survives trimming.

@@ -1,6 +1,7 @@
 package leaf
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync/atomic"
@@ -30,10 +31,9 @@ type attempt struct {
 	roundShard
 	// replaying is set from when the log has answered until the wait ends.
 	replaying atomic.Bool
-	committed logtypes.Position // the log's answer
-	// The watcher last saw the replay at replayed, and first saw it at firstSeen, at the time seenAt.
-	replayed, firstSeen logtypes.Position
-	seenAt              time.Time
+	replayed  logtypes.Position // as last seen by the watcher
+	// replayingSince is when the watcher first saw replaying set.
+	replayingSince time.Time
 
 	snapshot *replay.Snapshot
 	err      error
@@ -47,7 +47,8 @@ type attempt struct {
 // was paused or short of processors: a tick of the timer counts as two at most, however
 // late it is, so the attempts have had time to run. That allowance ends when the
 // query's own deadline is near, since naming the shard then tells more than a timeout would.
-// From then on a replay counts as progress only if, at its pace, it will end in time. It goes on without the query.
+//
+// Nor may one shard's replay take over half of the query's time, which must leave enough for the scan. It goes on without the query.
 func (v *visit) snapshots(ctx context.Context, shards []logtypes.Shard, round uint64) ([]scan.Snapshot, error) {
 	v.Follow(shards)
 	waiting, giveUp := context.WithCancel(ctx)
@@ -71,14 +72,11 @@ func (v *visit) snapshots(ctx context.Context, shards []logtypes.Shard, round ui
 			left, idle, progressed = left-1, 0, time.Now()
 		case due := <-watch.C:
 			idle += step + min(sched.Lateness(due), step)
-			advanced, inTime := v.watchReplays(ctx, attempts)
-			if advanced {
-				idle = 0
-			}
-			if inTime {
-				progressed = time.Now()
-			}
-			if idle >= v.req.ReadTimeout || time.Since(progressed) >= v.req.ReadTimeout && endsWithin(ctx, 2*v.req.ReadTimeout) {
+			if v.replayIsOverdue(ctx, attempts) {
+				giveUp()
+			} else if v.advancing(attempts) {
+				idle, progressed = 0, time.Now()
+			} else if idle >= v.req.ReadTimeout || time.Since(progressed) >= v.req.ReadTimeout && endsWithin(ctx, 2*v.req.ReadTimeout) {
 				giveUp()
 			}
 			watch.Reset(step)
@@ -112,8 +110,9 @@ func (v *visit) take(ctx context.Context, a *attempt) {
 	if a.snapshot != nil {
 		return
 	}
+	var committed logtypes.Position
 	for {
-		a.committed, a.err = v.committed(ctx, a.roundShard)
+		committed, a.err = v.committed(ctx, a.roundShard)
 		if a.err == nil {
 			break
 		}
@@ -124,7 +123,7 @@ func (v *visit) take(ctx context.Context, a *attempt) {
 		}
 	}
 	a.replaying.Store(true)
-	a.snapshot, a.err = v.cfg.Shards.AtLeast(ctx, a.shard, v.req.Dataset, a.committed, v.req.Hold.Datasets...)
+	a.snapshot, a.err = v.cfg.Shards.AtLeast(ctx, a.shard, v.req.Dataset, committed, v.req.Hold.Datasets...)
 	a.replaying.Store(false)
 	if a.err == nil && v.req.Hold.IsSet() && slices.Contains(v.req.Hold.Datasets, v.req.Dataset.Name) {
 		v.holds.put(v.req, a.shard, a.snapshot, time.Now().Add(v.HoldLease()))
@@ -142,37 +141,29 @@ func (l *Leaf) committed(ctx context.Context, of roundShard) (logtypes.Position,
 	return position, err
 }
 
-// watchReplays reports whether any replay that is waited for has reached a higher position, and whether one that has will end in time.
-func (v *visit) watchReplays(ctx context.Context, attempts []attempt) (advanced, inTime bool) {
+// replayIsOverdue reports whether the query has waited for some shard's replay for longer than it has left.
+func (v *visit) replayIsOverdue(ctx context.Context, attempts []attempt) bool {
+	now, longest := time.Now(), time.Duration(0)
 	for i := range attempts {
-		a := &attempts[i]
-		if !a.replaying.Load() {
-			continue
+		if a := &attempts[i]; a.replaying.Load() {
+			a.replayingSince = cmp.Or(a.replayingSince, now)
+			longest = max(longest, now.Sub(a.replayingSince))
 		}
-		v.cfg.Shards.Peek(a.shard, func(c *shard.Catalog) {
-			if c.Position > a.replayed {
-				a.noteReplayed(c.Position)
-				advanced, inTime = true, inTime || !endsWithin(ctx, a.timeLeft())
-			}
-		})
 	}
-	return advanced, inTime
+	return longest >= v.req.ReadTimeout && endsWithin(ctx, longest)
 }
 
-func (a *attempt) noteReplayed(position logtypes.Position) {
-	if a.replayed == 0 {
-		a.firstSeen, a.seenAt = position, time.Now()
+// advancing reports whether any replay that is waited for has reached a higher position.
+func (v *visit) advancing(attempts []attempt) (advanced bool) {
+	for i := range attempts {
+		if a := &attempts[i]; a.replaying.Load() {
+			v.cfg.Shards.Peek(a.shard, func(c *shard.Catalog) {
+				advanced = advanced || c.Position > a.replayed
+				a.replayed = max(a.replayed, c.Position)
+			})
+		}
 	}
-	a.replayed = position
-}
-
-// timeLeft is how long the rest of the replay will take at its pace so far, or zero while that is unknown.
-func (a *attempt) timeLeft() time.Duration {
-	if a.replayed == a.firstSeen || a.replayed >= a.committed {
-		return 0
-	}
-	left := float64(time.Since(a.seenAt)) * float64(a.committed-a.replayed) / float64(a.replayed-a.firstSeen)
-	return time.Duration(min(left, float64(24*time.Hour)))
+	return advanced
 }
 
 // noteHome has the reply go by the home shard's snapshot, if that is among them.
