@@ -13,13 +13,11 @@ A limit needs two histories that no node can tell apart, or a sender that was to
 | [KN32](../bugs/kn32-sequences-of-lost-log-nodes.md), third case | A log waits if a voter restarts while a dead one is replaced. | Its page gives two designs, and no argument against them. |
 | [KN16](../bugs/kn16-most-of-a-blobs-copies.md), stripes | A stripe with too few whole fragments is read, but not rebuilt. Nothing is lost. | What can be read can be written again. |
 
-The first two were shown by new tests, which are expected to fail.
+The first two were shown by new tests. KN15's is expected to fail. KN8's passes since the marks of erased rows are kept, and a second one shows what is still open: a block that is removed unread. That fix was not reviewed.
 
-Three more remainders have no argument, and so are not limits by this rule:
+[KN39](../bugs/kn39-a-starting-node-knew-no-targets.md)'s rest has no argument, and so is no limit by this rule. Nothing is sent if a rule's log is down together with all query nodes that read it, though an ingest node could keep the targets too. It is an outage that the manual admits.
 
-- [KN39](../bugs/kn39-a-starting-node-knew-no-targets.md): nothing is sent if a rule's log is down together with all query nodes that read it. An ingest node could keep the targets too. It is an outage that the manual admits.
-- [BRK2](../bugs/brk2-rows-above-their-max.md): under a `LIMIT`, a later sort key looks for lookalikes only in the returned rows. A scan could find the others. The manual defines the order so.
-- A repeat by positions is read in the present dialect, so it can take more than a delete of dialect 5 did. Positions could carry the dialect. That is a bug.
+Two more had none, and their author fixed them during this review: [BRK2](../bugs/brk2-rows-above-their-max.md)'s later sort keys, and [DIA1](../bugs/dia1-a-repeat-in-a-later-dialect.md). DIA1 leaves a 409, which is true and changes nothing, so that is a limit.
 
 ## Limits
 
@@ -65,6 +63,12 @@ Three more remainders have no argument, and so are not limits by this rule:
 ## Two changes that followed a failure
 
 **The end of a notice that never came.** The judge was wrong to fail this after a cut of 80 s: the call timed out, so its node must end the notice. But the excuse was wider than its cause. It covered `webhook-out`, in which the log can be read and no notice is due. It covered the usual cut of 18 s, though such a node must wait a minute. And it began during the fault. So it could have hidden a false alarm in any default run. It now holds only for 30 s after a cut of over a minute has healed, and `TestOnlyALongCutExcusesTheEndOfANoticeThatNeverCame` pins that.
+
+One run of an 80 s cut, at the lower load, had seven such ends, and the narrower excuse covered them all. **That run failed** `timely` by up to 3 s and `available` with 399 of 6,750 calls, and clients were served only 60 s after the healing. No answer was wrong. The machine's load average was 300 to 535, so the run says nothing certain of those limits, and it was not repeated. It needs cores of its own too:
+
+```sh
+go run ./test/check hosts --rate 300 --watch-rate 100 --ease 2 --faults cut-off --hold 80s
+```
 
 **The load of `check hosts`** went from 1,000 events a second to 300, with a quarter of the watched events and half of the requests. That is **not as strict**, and nothing shows yet that the first test was wrong. The machine was crowded, which may explain the timeouts. But they began only in the fourth minute, as they would if queries slowed with the data, or if faults left something behind. This must pass on cores of its own before the lower load stands:
 
