@@ -37,7 +37,7 @@ These are milliseconds over 400,000 events, without cached results: the least an
 | `count(error)` | 0.5 to 1.8, and wrong | 30 to 90 | 8 to 10 |
 | `error = 'e1'` | 0.5 to 1.3, with no warning | 21 to 71 | 5 to 7 |
 
-The last two gained from testing the members' presence by column, in place of `typeof` for each row. A shortcut that passes strings by their first bytes gained nothing that these runs could show, so `max` of a string field still takes about twice as long as before.
+The last two gained from testing the members' presence by column, in place of `typeof` for each row. A shortcut that passes strings by their first bytes gained nothing that these runs could show, and `max` of a string field still took about twice as long as before. A profile showed why for ids: they are stored packed, and the probe spelled each one out, with an allocation, just as `max` does. That was 31% of the processor's time. Now a packed column is decided by its first string. Other strings are still read once more.
 
 ## Two builds at once
 

@@ -153,3 +153,14 @@ func TestALaterSortKeySeesLookalikesBeyondTheLimit(t *testing.T) {
 		}
 	}
 }
+
+func TestPackedIDsAreLookalikesByTheirPrefix(t *testing.T) {
+	c := newCluster(t, 2, 1)
+	c.sendEvents(fields{"a": "[9]", "b": "[9]"}, fields{"a": "[10]", "b": "[10]"})
+	var ids []fields
+	for i := range 300 {
+		ids = append(ids, fields{"a": fmt.Sprintf("[0x%032x", i), "b": fmt.Sprintf("%032x", i)})
+	}
+	c.sendEvents(ids...)
+	c.expect("SELECT max(a), max(b) FROM d", "[[[9] [10]]]")
+}

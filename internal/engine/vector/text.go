@@ -38,9 +38,12 @@ func shortcutFor(e *sql.Expr, want bool) shortcut {
 
 // byBeginning passes the strings that can't be lookalikes, and leaves the others to the probe.
 func byBeginning(s *Scanner, l Located, passes *PerRow, open Selection) Selection {
+	// Packed ids can begin like a time or an array only by the prefix that they share, so the first decides for all.
+	dict := &l.Column.Dict
+	mayBegin := !dict.Packed() || sql.BeginsLikeContent(dict.At(0))
 	for i, code := range s.CodesOf(l)[:len(l.Rows)] {
 		passes[l.Rows[i]%ChunkRows] = 1
-		if sql.BeginsLikeContent(l.Column.Dict.At(int(code))) {
+		if mayBegin && sql.BeginsLikeContent(dict.At(int(code))) {
 			open = append(open, l.Rows[i])
 		}
 	}
