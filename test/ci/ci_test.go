@@ -52,6 +52,9 @@ func TestANewPackageOrModuleNeedsNoList(t *testing.T) {
 	})))
 	var got []string
 	for _, l := range lanes {
+		if l.name == "hosts" {
+			continue // It runs the checker only as root, and takes nothing from the tree.
+		}
 		for _, s := range l.steps(setting{tree: tree}) {
 			for _, arg := range s.args {
 				if strings.HasPrefix(arg, "./") {
@@ -62,6 +65,7 @@ func TestANewPackageOrModuleNeedsNoList(t *testing.T) {
 	}
 	slices.Sort(got)
 	if want := []string{
+		"[go run] . ./test/check false",
 		"[go run] . ./test/check false",
 		"[go run] . ./test/check false",
 		"[go run] . ./test/check false",
