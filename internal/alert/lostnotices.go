@@ -16,6 +16,7 @@ import (
 // A node that is cut off may give a false notice, and then be lost or forget it. The others see only its silence. But they
 // know under which keys it could have paged, and a resolve for a key that is not open does nothing. So when one of a shard's
 // readers falls silent, the evaluator has the log skip those keys, and resolves them until that node returns or is removed.
+// A silent reader may still read the log, and so learn of the next key. So each round of resolves skips that one too.
 // That takes cluster version 4.
 
 const (
@@ -23,12 +24,16 @@ const (
 	silenceCheckEvery = minUnknownAfter / 2
 	// blindResolveEvery is the time between resolves, after those of resolveAgainAfter.
 	blindResolveEvery = time.Hour
+	// laterSkipsKept bounds the rounds whose keys are resolved again. A notice is given up after as many hours.
+	laterSkipsKept = 24
 )
 
 // absence is a reader's silence.
 type absence struct {
 	// held has, for each directory that has been dealt with, the keys that the reader could hold.
-	held     map[*directory][]heldKeys
+	held map[*directory][]heldKeys
+	// later has the keys that each of the last rounds skipped, oldest first.
+	later    [][]heldKeys
 	resolved time.Time
 }
 
@@ -59,8 +64,7 @@ func (e *Evaluator) watchForLostNotices(ctx context.Context) {
 		silent := e.cfg.Peers.silentAmong(ctx, slices.Collect(maps.Keys(directories)))
 		for name, a := range absences {
 			if !silent[name] || time.Since(a.resolved) >= blindResolveEvery {
-				a.resolved = time.Now()
-				e.resolveBlindly(slices.Concat(slices.Collect(maps.Values(a.held))...), resolveGap)
+				e.resolveAgain(ctx, a)
 			}
 			if !silent[name] {
 				delete(absences, name)
@@ -87,6 +91,17 @@ func (e *Evaluator) cover(ctx context.Context, a *absence, directories []*direct
 			e.resolveBlindly(held, resolveAgainAfter...)
 		}
 	}
+}
+
+// resolveAgain skips the keys that the absent reader may have learnt of since the last round, and resolves all that it could hold.
+func (e *Evaluator) resolveAgain(ctx context.Context, a *absence) {
+	var skipped []heldKeys
+	for d := range a.held {
+		held, _ := d.skipOutages(ctx) // or else the next round skips that key
+		skipped = append(skipped, held...)
+	}
+	a.resolved, a.later = time.Now(), append(a.later[max(0, len(a.later)-laterSkipsKept):], skipped)
+	e.resolveBlindly(slices.Concat(slices.AppendSeq(slices.Clone(a.later), maps.Values(a.held))...), resolveGap)
 }
 
 func (e *Evaluator) resolveBlindly(held []heldKeys, waits ...time.Duration) {

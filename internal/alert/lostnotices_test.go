@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/alert/notify"
-	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // KN15. The node that is cut off is the evaluator, or a reserve that takes all others for dead.
@@ -43,16 +42,14 @@ func TestBlindResolvesSpareATrueOutage(t *testing.T) {
 
 // KN15. The node goes on reading the log after its peers have lost it, so it sees the name that follows the skipped one.
 func TestAFalseNoticeIsResolvedThoughItsNodeWasApartFirst(t *testing.T) {
-	isolate.ExpectFailure(t, "KN15", isolate.Limits{}, func(t *testing.T) {
-		withCluster(t, 3, 1, func(c *simCluster) {
-			_, ranked := c.addRule()
-			lost := ranked[1]
-			lost.setApart()
-			time.Sleep(time.Minute)
-			lost.cut()
-			c.wantOpen(90*time.Second, "unknown", notify.PagerDuty)
-			lost.destroy()
-			c.wantOpen(blindResolveEvery+resolvesLast, "", notify.PagerDuty)
-		})
+	withCluster(t, 3, 1, func(c *simCluster) {
+		_, ranked := c.addRule()
+		lost := ranked[1]
+		lost.setApart()
+		time.Sleep(time.Minute)
+		lost.cut()
+		c.wantOpen(90*time.Second, "unknown", notify.PagerDuty)
+		lost.destroy()
+		c.wantOpen(blindResolveEvery+resolvesLast, "", notify.PagerDuty)
 	})
 }

@@ -1,9 +1,9 @@
 # KN15: PagerDuty alerts stayed open for good
 
-- Status: open ([checked](../runs/review-of-the-first-redesigns.md#limits)): a false notice stays open if its node read the log after its peers had lost it, and is then lost. The other ways are fixed from cluster version 4, but for the two limits below
+- Status: fixed; the rest is a limit
 - Kind: wrong answer
 - Found by: the project's manual, and a model's outside test
-- Test: `TestATriggerThatWasHeldUpIsResolved`, `TestASenderThatStopsHalfwayCorrectsItsLastWord` and `TestAFalseAlarmIsEndedAndNotRecorded` in internal/alert, with `TestAFalseAlarmIsEndedAfterItsNodeRestarts` and `TestANoticeIsNotedBeforeItIsSent`. Those in internal/alert/lostnotices_test.go cover a lost node, and so one that has lost its file. `TestAFalseNoticeIsResolvedThoughItsNodeWasApartFirst` there is expected to fail
+- Test: `TestATriggerThatWasHeldUpIsResolved`, `TestASenderThatStopsHalfwayCorrectsItsLastWord` and `TestAFalseAlarmIsEndedAndNotRecorded` in internal/alert, with `TestAFalseAlarmIsEndedAfterItsNodeRestarts` and `TestANoticeIsNotedBeforeItIsSent`. Those in internal/alert/lostnotices_test.go cover a lost node, and so one that has lost its file. `TestAFalseNoticeIsResolvedThoughItsNodeWasApartFirst` there covers one that was apart first
 - Cost: three more calls for each `resolve`, at most one in 2 s for each key. A notice waits up to 0.5 s for the disk
 - Format: A query node's `alert-notices.json`, at any cluster version. Earlier releases ignore it. It has targets' secrets. From version 4, tag 207 and record kind 72.
 
@@ -25,9 +25,7 @@ It writes that file before the call, and waits half a second for the disk at mos
 
 The file does not help if its node is lost, or its disk is stuck. That had been called impossible, since the others see the same silence whether or not it gave a notice. But one resolve is right in both histories. So when a node that reads a rule falls silent, the evaluator has the log skip the name of the rule's next outage, and resolves that name and the one before. It repeats that hourly, and once more when the node returns or is removed. [The design](../targets-that-may-not-know.md#notices-of-a-lost-node) has the options.
 
-## What is open
-
-The evaluator skips a name once for each silence. A node that no peer hears, but that still reads the log, sees the next name. If it then loses the log, pages under that name and is lost, nothing resolves the page until the rule's next outage. One resolve would be right in every history here too, so this is no limit. Skipping again in each hourly round would close it, at the cost of one more key each time. That was not tried.
+The first form of this skipped a name once for each silence. A node that no peer hears, but that still reads the log, sees the next name, and a page under that was never resolved. So each round now skips again, and resolves the keys of the last 24 rounds too.
 
 ## The limits
 
