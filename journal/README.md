@@ -24,6 +24,7 @@ These are one story, oldest first.
 | [Cold starts on a full machine](settling.md) | Scan what a build will cover only on idle processors, and do not take a cold start for a crowd. | Stands for panels, and taken back for alerts. Five cores, and a takeover at the peak, **miss** their limits. |
 | [Edges and kernels](edges-and-kernels.md) | Read a dashboard's next edge, events that are dated ahead and an announced delete's rows before any query needs them. | Stands. A new dashboard on a very large tenant still **misses** its limit. |
 | [The cost of a request](request-cost.md) | Keep sliding plans, name the owner, and ask the log once for rules that are due together. | Stands. |
+| [Splitting views](views-split.md) | Keep the exact state apart from a pure policy, rank views by the work that they save, and have `shard` report effects. | Stands. The code grew, and the scenarios of crowds were not run again. |
 
 ## Queries
 
@@ -42,6 +43,10 @@ These are one story, oldest first.
 | [Taking over](taking-over.md) | A shard's next node remembers its repeating queries, and computes them on taking over. | Stands, but it now builds views, and [hands them back warm](handover.md). |
 | [Long scans](long-scans.md) | Share a long scan between nodes by block. | Stands. |
 | [Large results](large-results.md) | Past one node's memory, run in passes by hash, and don't spill. | Stands. |
+| [Partial answers without the home shard](partial-answers-without-the-home-shard.md) | A survey of all other shards stands in for the home's reply. | Stands. |
+| [Polls of rules](rule-polls.md) | Only seven nodes read a shard's rules, and willingness rests on finished work. | Stands. |
+| [Targets that may not know](targets-that-may-not-know.md) | Mark what holds as untold, and resolve a silent node's notices blindly. | Stands. |
+| [Templates in rules](alert-templates.md) | Use Prometheus's package, behind a rewrite and a budget. | Stands. |
 
 ## SQL and clients
 
@@ -62,8 +67,8 @@ These are one story, oldest first.
 | [Patterns, lists and stars](text-search.md) | Look for literals first, then run a DFA. Read a `*` only for the events in the answer. | Stands. |
 | [Cache by need](cache-by-need.md) | Drop what has gone unused for as long as its memory costs as much as making it again. | Stands. |
 | [Word search](word-search.md) | A Bloom filter of words in each kept block. | [Clustering](clustering.md) replaced the filter by an index. |
-| [Equal requests](equal-requests.md) | Tell a shipper when a repeat that may be meant as new was not saved, or keep it if the dataset says so. | Stands. |
-| [Counting an id once](event-ids.md) | Claim the ids of documents and spans in the home shard, and let only a receipt make one a repeat. | Stands. |
+| [Equal requests](equal-requests.md) | Tell a shipper when a repeat that may be meant as new was not saved, or keep it if the dataset says so. A syslog daemon's request is never left out on a guess. | Stands. |
+| [Counting an id once](event-ids.md) | Claim the ids of documents and spans in the home shard, and let only a receipt make one a repeat. | Claims stand. What followed a forgotten one was **replaced** by marks. |
 | [OTLP and PostgreSQL](other-protocols.md) | Thin adapters that borrow only codecs. An OTLP request's hash is its key. | Its parameter types were **replaced** by quoted literals, its catalog by real tables, and its conversion to JSON by direct decoders. |
 | [Alerts](alerts.md) | Rules live in the tenant's directory shard, with no lease or coordinator. | Stands. |
 | [Owed ends](owed-ends.md) | An alert's end stays in the log until every late call has lapsed. | Stands. |
@@ -72,6 +77,10 @@ These are one story, oldest first.
 | [TLS and the first page](tls-and-the-page.md) | One certificate for each machine. A page without libraries. | TLS stands. The page was **replaced** by the next. |
 | [The web page](the-page.md) | Libraries under the same content policy. Series are cut on the server. | Stands. |
 | [Right figures on the page](right-figures-on-the-page.md) | A grammar for searches, one copy of each question, an age on every live value, and revisions for edits. | Stands. |
+| [Planning again](planning-again.md) | Plan a query again when a field's values call for it. | Stands. |
+| [Only what was shown](only-what-was-shown.md) | A load gives only the answer to its present inputs, and every change names the version on the screen. | Stands. |
+| [Parquet page by page](parquet-pages.md) | Walk the pages, and use parquet-go only for encodings and codecs. | Stands. |
+| [What a code proves](sign-in-by-code.md) | Judge by its looks only a token that is handed in. | Stands. |
 
 ## Writing and blocks
 
@@ -99,6 +108,7 @@ These are one story, oldest first.
 | [Stored formats](stored-formats.md) | Pin formats by fixtures that are never rewritten. | Stands. |
 | [Hand-written parts](hand-written-parts.md) | Keep our own RPC layer, codecs and sets of ids, measured against gRPC, protobuf and Roaring. | Stands. |
 | [Slow peers](slow-peers.md) | Eject a blob node or a gatherer that answers but is slow, for longer each time. | Stands. |
+| [Marks](marks.md) | Each row carries what identifies it. Claims and receipts are a cache, and doubt means looking in the blocks. | Stands. |
 
 ## Deletes and background work
 
@@ -128,13 +138,16 @@ These are one story, oldest first.
 | [Old disks](log-old-disks.md) | Treat every start as a possible rollback. | Stands, extended by the next two pages. |
 | [Pledges](log-pledges.md) | A promise between two replicas lets one restart while the third is dead. | Stands. Since [NJ2](bugs/nj2-ended-pledge-and-an-empty-disk.md), an empty or old disk takes one command. |
 | [Recovery by an operator](log-operator-recovery.md) | `shardlog recover` parts vouching from accepting a loss. | Stands. It replaced `node vouch`. |
-| [Replays after a rollback](recovery-epoch.md) | Requests that could do harm name a random epoch, and only an operator discards given-up blocks. | Stands. It replaced the dating of keys, and sparing. |
+| [Replays after a rollback](recovery-epoch.md) | Requests that could do harm name a random epoch, and only an operator discards given-up blocks. | The epoch stands. Its dating of blocks and its given-up blocks were **replaced** by repeats by position. |
 | [Service and witnessed time](service-and-witnessed-time.md) | Keys age only while their shard could take a retry, and events only by time that steady clocks saw. | Stands. |
 | [The control log](control-log.md) | Check tokens against a local copy, and make late repeats harmless. | Stands, extended by the next page. |
 | [The control log down](control-log-down.md) | A starting node takes the latest control state from running ones. | Stands. |
 | [Erasure coding](erasure-coding.md) | Blob nodes turn cold copies into fragments by themselves, and record nothing. | Stands. |
 | [Blobs on disk](blob-layout.md) | Small objects share segments, and large ones get files. The index has a tree for each placement group. | Stands. |
 | [Blob placement and repair](blob-placement-and-repair.md) | Groups by rendezvous hashing, and one repair by comparing digests. | Stands. |
+| [Repeats by position](repeats-by-position.md) | A lost delete is repeated by its positions, and given-up blocks expire. | Stands. |
+| [Each log shows its age](each-log-shows-its-age.md) | Old disks are judged for each log by itself. | Stands. |
+| [Writing into the reserve](writing-into-the-reserve.md) | On a full disk the log overflows into pages of its reserve, and frees nothing. | Stands. |
 
 ## Tenants and load
 
@@ -152,6 +165,8 @@ These are one story, oldest first.
 | [Incidents, traced](incidents.md) | Queries are shed before events, crowds and handovers get only idle time, and a busy node's views are not built twice. | Stands. |
 | [Queueing delay](queueing-delay.md) | Refuse by a query's own deadline, and drop small views while queries queue. | Stands. |
 | [Starvation](starvation.md) | A due merge goes before erasure. Admit queries by their wait for a core. | Stands. |
+| [Running time](running-time.md) | Tokens end by running time as well as by date. | Stands. |
+| [Random tenant ids](random-tenant-ids.md) | Ids never recur, so a purge proves a drop. | Stands. |
 
 ## Clusters, and measuring them
 
@@ -167,12 +182,14 @@ These are one story, oldest first.
 | [The benchmark](benchmark.md) | Events are a pure function of a seed, so the oracle keeps none. | Stands. |
 | [The checker](checker.md) | Record what clients see under faults, and judge it against the contract. | Stands. |
 | [Tests that fail by chance](tests-that-fail-by-chance.md) | Repeat tests under load, and mend the cause. Never retry a test. | Stands. |
+| [Half-alive nodes](half-alive-nodes.md) | A health check takes the path of the work, and a node that can't work yields to a peer that can. | Stands. |
 
 ## Past runs
 
 | Page | What |
 | --- | --- |
 | [Benchmarks](runs/benchmarks.md) | Build against build on one machine, and against ClickHouse, DuckDB and VictoriaLogs |
+| [Review of the first redesigns](runs/review-of-the-first-redesigns.md) | A model's check of each limit, and of each replaced fault test |
 | [On real machines](runs/scaling.md) | 18 to 1,020 cores, and up to 40M events/s |
 | [Zones](zones.md) | One rule keeps a zone to a minority, dead or alive. `plan` takes many shards. | Stands. |
 | [The burst](burst.md) | Quiet shards queue for their checkpoints, and a batch waits only for its own handover. | Stands. |

@@ -4,60 +4,99 @@ Every bug that was known at bc6673b or has been found since, by kind, worst firs
 The commit is the one that gave the page its status, which is the fix itself or follows it shortly. A page says so if the fix had already come with 8f3940e. Costs are from reading the code, unless the page gives a figure.
 O6 and O8 have no page: they are clear refusals under too much load, and break no promise.
 
-## Worked on since d33a325
-
-[The README](../../README.md#known-issues) lists the open ones that have no page yet. Each page names its test and its cost. Four were found twice: CON7 is REC3, CON14 is OPS12, OUT11 is CON4, and INP8 is TEA2.
+## Found since c1638c7
 
 | Id | Bug | Kind | Status |
 | --- | --- | --- | --- |
-| [B9](b9-freeing-needed-room.md) | A blob node without room could not free its half-dead segments | hang | partly fixed |
-| [BAK3](bak3-a-cut-off-recovery.md) | A recovery that was cut off left a dropped tenant half back | wrong answer, deleted data returns | partly fixed |
-| [BCK1](bck1-a-token-from-a-short-leap.md) | A token from a short leap lasts too long | access | open |
-| [BCK2](bck2-a-rewind-cut-tokens-short.md) | A rewind cut tokens short | needless refusal | partly fixed |
-| [BCK4](bck4-a-short-leap-hides-a-lost-drop.md) | After a short leap, an accepted loss brings a dropped tenant back | deleted data returns, access | open |
-| [BRK2](brk2-rows-above-their-max.md) | `a > (SELECT max(a) ...)` returned rows | wrong answer | partly fixed |
+| [B1](b1-whole-event-as-json.md) | `to_jsonb(t)` of a dataset was NULL | wrong answer | fixed |
+| [B2](b2-window-past-retention.md) | A window longer than the retention drew no warning | wrong answer | fixed |
+| [DIA1](dia1-a-repeat-in-a-later-dialect.md) | A repeat by positions was read in a later dialect | lost data | fixed |
+| [DIA2](dia2-members-of-an-event-as-json.md) | `to_jsonb(t)->'u'->>'id'` is NULL, with no warning | wrong answer | open |
+| [DIA3](dia3-difference-from-a-time-read-back.md) | `time - $1 > interval '0'` holds for the time that was just read | wrong answer | open |
+| [HLF1](hlf1-blocked-output-stopped-a-node.md) | One hung disk silenced alerts, and stalled the healthy hosts | hang | fixed |
+| [HLF2](hlf2-a-port-could-not-use-joined-hosts.md) | Without TLS, a host's port could not use hosts that joined later | broken promise | fixed |
+| [HLF3](hlf3-a-log-node-that-could-not-be-called.md) | A log node that could call out, but not be called, kept its shards down | hang | fixed |
+| [IDP1](idp1-real-providers-could-not-sign-in.md) | Two kinds of identity provider could sign nobody in | refusal | fixed |
+| [INP1](inp1-rule-on-unread-values.md) | A rule decided on values that it could not read | wrong answer | fixed |
+| [INP2](inp2-time-bucket-in-a-zone.md) | `time_bucket` in a zone started buckets after their events | wrong answer | fixed |
+| [INP3](inp3-described-with-samples.md) | A statement was refused for a value that nobody sent | refusal | fixed |
+| [INP8](inp8-catalog-for-drivers.md) | The catalog lacked what drivers read | refusal | fixed |
+| [K3](k3-clocks-that-leap.md) | Seconds of a wrong time on most log nodes erased the events, for good | lost data | fixed; the rest is a limit |
+| [KN38](kn38-partial-answers-needed-the-home-shard.md) | A partial answer needed the dataset's home shard | broken promise | fixed |
+| [KN46](kn46-a-starved-node-waits-for-the-control-log.md) | A starved node holds requests back when the control log goes down | broken promise | a limit |
+| [LNG1](lng1-check-of-long-values.md) | A delete over long values was refused by its own check | refusal | fixed |
+| [MRK1](mrk1-slices-and-the-whole-have-other-marks.md) | A large `_bulk` without ids counted twice after the key window, on a node of another size | wrong answer | fixed |
+| [PAG17](pag17-a-misspelt-key-in-a-panel.md) | A misspelt key in a panel gave a wrong number | wrong answer | fixed |
+| [PAG18](pag18-old-figures-passed-for-new.md) | Old figures and states passed for present ones | wrong answer | fixed |
+| [PAG19](pag19-changes-took-unseen-versions.md) | The page replaced and deleted versions that it had not shown | loss | fixed |
+| [PRQ4](prq4-types-saved-as-raw-bytes.md) | Parquet and Arrow types were saved as raw bytes | wrong answer | fixed |
+| [PRQ5](prq5-valid-parquet-was-refused.md) | Valid Parquet files were refused | refusal | fixed |
+| [RUL1](rul1-a-rule-stayed-ok-on-expired-events.md) | A rule over 30 days stayed ok on 14 days of events | wrong answer | fixed |
+| [RUL2](rul2-templates-were-sent-unexpanded.md) | Templates were accepted, and sent with their braces | wrong answer | fixed |
+| [RUL3](rul3-an-alerts-text-misled.md) | An alert quoted the wrong column, and gave advice that did not apply | wrong answer | fixed |
+| [RUL4](rul4-a-new-rule-inherited-a-silence.md) | A new rule was silenced by its deleted namesake's silence, unannounced | wrong answer | fixed |
+| [RUL5](rul5-a-stuck-node-kept-its-rules.md) | A node whose disk hung kept its rules, and said nothing | wrong answer | fixed |
+| [RUL6](rul6-one-host-could-not-reach-a-target.md) | A host that could not reach a target kept its rules' changes | broken promise | fixed |
+| [U1](u1-an-added-target-was-never-paged.md) | A target that was added to a firing rule was never paged | wrong answer | fixed |
+| [U2](u2-times-read-back.md) | A time that was read back was not equal to its event's | wrong answer | fixed |
+| [U3](u3-objects-counted-as-null.md) | `count(error)` skipped the events whose `error` is an object | wrong answer | fixed |
+| [U4](u4-arrays-told-as-text.md) | `array_append(ARRAY[n], '7')` was described as `text[]` | wrong answer | fixed |
+| [U5](u5-a-resolve-was-given-up.md) | PagerDuty's resolves were given up after a day | wrong answer | fixed |
+
+## Worked on since d33a325
+
+[The known issues](../../docs/known-issues.md) list the open ones that have no page yet. Each page names its test and its cost. Four were found twice: CON7 is REC3, CON14 is OPS12, OUT11 is CON4, and INP8 is TEA2.
+
+| Id | Bug | Kind | Status |
+| --- | --- | --- | --- |
+| [B9](b9-freeing-needed-room.md) | A blob node without room could not free its half-dead segments | hang | fixed |
+| [BAK3](bak3-a-cut-off-recovery.md) | A recovery that was cut off left a dropped tenant half back | wrong answer, deleted data returns | fixed |
+| [BCK1](bck1-a-token-from-a-short-leap.md) | A token from a short leap lasts too long | access | fixed |
+| [BCK2](bck2-a-rewind-cut-tokens-short.md) | A rewind cut tokens short | needless refusal | fixed |
+| [BCK4](bck4-a-short-leap-hides-a-lost-drop.md) | After a short leap, an accepted loss brings a dropped tenant back | deleted data returns, access | fixed; the rest is a limit |
+| [BRK2](brk2-rows-above-their-max.md) | `a > (SELECT max(a) ...)` returned rows | wrong answer | fixed |
 | [CAP1](cap1-definitions-wedged-the-log-disks.md) | Datasets with derived fields wedged the log disks | hang | fixed |
-| [CAP3](cap3-the-cushion-keeps-a-node-full.md) | The cushion keeps a deposed sequencer low on space | hang | open |
-| [CAP4](cap4-retries-without-a-pause.md) | On ext4, retries without a pause drain the reserve | hang | open |
+| [CAP3](cap3-the-cushion-keeps-a-node-full.md) | The cushion keeps a deposed sequencer low on space | hang | fixed |
+| [CAP4](cap4-retries-without-a-pause.md) | On ext4, retries without a pause drain the reserve | hang | fixed |
 | [CHK9](chk9-the-burst-broke-freshness.md) | The brief's burst broke freshness, with no fault | broken promise | partly fixed |
-| [CNX5](cnx5-stray-quotes-still-swallowed-rows.md) | stray quotes still swallowed a few rows | lost data | fixed as far as is possible |
-| [DRV8](drv8-a-bad-line-took-the-rest.md) | A bad line in a Kafka message took the good events after it | lost data | partly fixed |
-| [DSK4](dsk4-retries-drained-the-reserve.md) | A program that kept trying to write drained the reserve | hang | partly fixed |
-| [DSK5](dsk5-a-deposed-sequencer-stayed-low-on-space.md) | A deposed sequencer stayed low on space because of its own entries | hang | partly fixed |
+| [CNX5](cnx5-stray-quotes-still-swallowed-rows.md) | stray quotes still swallowed a few rows | lost data | fixed; the rest is a limit |
+| [DRV8](drv8-a-bad-line-took-the-rest.md) | A bad line in a Kafka message took the good events after it | lost data | fixed; the rest is a limit |
+| [DSK4](dsk4-retries-drained-the-reserve.md) | A program that kept trying to write drained the reserve | hang | fixed |
+| [DSK5](dsk5-a-deposed-sequencer-stayed-low-on-space.md) | A deposed sequencer stayed low on space because of its own entries | hang | fixed |
 | [FNC5](fnc5-new-cluster-refuses-an-early-step.md) | A new cluster refuses a step of its clocks just after its first start | needless refusal | no fix is possible |
-| [FS1](fs1-a-moved-and-edited-file-counted-twice.md) | `send` saved a file again that was both moved and edited | wrong answer | partly fixed |
-| [FS2](fs2-a-row-of-text-taken-for-a-header.md) | a CSV of only text with no header lost its first row in silence | lost data | fixed as far as is possible |
-| [FXB3](fxb3-a-former-label-was-taken-for-deleted.md) | A rule's former label was taken for deleted | wrong answer | partly fixed |
+| [FS1](fs1-a-moved-and-edited-file-counted-twice.md) | `send` saved a file again that was both moved and edited | wrong answer | fixed; the rest is a limit |
+| [FS2](fs2-a-row-of-text-taken-for-a-header.md) | a CSV of only text with no header lost its first row in silence | lost data | fixed; the rest is a limit |
+| [FXB3](fxb3-a-former-label-was-taken-for-deleted.md) | A rule's former label was taken for deleted | wrong answer | fixed; the rest is a limit |
 | [FXB7](fxb7-a-paused-rule-on-mixed-types-kept-a-label.md) | A paused rule on mixed types kept a deleted label | deleted data returned | fixed, but for the labels that [PRB5](prb5-a-label-that-was-not-sought-passed-for-deleted.md) leaves |
-| [IDS3](ids3-a-receipt-lacks-its-left-out-documents.md) | After a restore or a loss, a resent `_bulk` got 201 and lacked some of its documents | lost data | partly fixed |
-| [IDS5](ids5-a-dropped-dataset-stayed-empty.md) | A dropped dataset that was loaded again with the same ids got 201, and stayed empty | lost data | partly fixed |
-| [KEE2](kee2-acknowledged-left-events.md) | A delete with `acknowledged` did nothing in the shards that had lost nothing | wrong answer | partly fixed |
+| [IDS3](ids3-a-receipt-lacks-its-left-out-documents.md) | After a restore or a loss, a resent `_bulk` got 201 and lacked some of its documents | lost data | fixed |
+| [IDS5](ids5-a-dropped-dataset-stayed-empty.md) | A dropped dataset that was loaded again with the same ids got 201, and stayed empty | lost data | fixed |
+| [KEE2](kee2-acknowledged-left-events.md) | A delete with `acknowledged` did nothing in the shards that had lost nothing | wrong answer | fixed |
 | [KEE6](kee6-the-runbook-left-a-drop-half-done.md) | The runbook's repeat of a lost drop kept the old sources and settings | lost data, wrong answer | fixed, in the runbook and the refusal's advice |
-| [KEE7](kee7-a-refused-delete-was-half-done.md) | OPS20's guard refused a delete that had struck in other shards | broken promise | partly fixed |
-| [KN3](kn3-half-a-line-without-growing.md) | Without `--growing`, half a line of CSV or text was saved | wrong answer | fixed as far as is possible |
-| [KN4](kn4-an-equal-report-was-skipped.md) | A second report with the same events was skipped with exit 0 | lost data | fixed as far as is possible |
-| [KN8](kn8-batched-anew.md) | Documents and spans that a shipper batched anew counted twice, despite their ids | wrong answer | partly fixed |
+| [KEE7](kee7-a-refused-delete-was-half-done.md) | OPS20's guard refused a delete that had struck in other shards | broken promise | fixed |
+| [KN3](kn3-half-a-line-without-growing.md) | Without `--growing`, half a line of CSV or text was saved | wrong answer | fixed; the rest is a limit |
+| [KN4](kn4-an-equal-report-was-skipped.md) | A second report with the same events was skipped with exit 0 | lost data | fixed; the rest is a limit |
+| [KN8](kn8-batched-anew.md) | Documents and spans that a shipper batched anew counted twice, despite their ids | wrong answer | open |
 | [KN13](kn13-a-surge-is-cut-too-far.md) | In an incident, a surge is cut to twice its usual rate | broken promise | open, no time |
-| [KN14](kn14-a-tail-that-is-behind-leaves-events-out.md) | A tail that was 20 s behind left events out | lost data | partly fixed |
-| [KN15](kn15-pagerduty-alerts-stayed-open.md) | PagerDuty alerts stayed open for good | wrong answer | partly fixed |
-| [KN16](kn16-most-of-a-blobs-copies.md) | Events were lost with most of a blob's copies | lost data | partly fixed |
-| [KN16](kn16-stale-files-and-joint-rollbacks.md) | Log replicas that go back together, and cluster files that lack a log node | lost data | fixed if any node that saw more answers |
-| [KN19](kn19-a-gap-in-a-source.md) | A gap in a source could not be filled | lost data | partly fixed |
-| [KN21](kn21-a-tail-across-a-rollback.md) | A tail left out events after a rollback | wrong answer | partly fixed |
-| [KN23](kn23-a-leaver-keeps-their-session.md) | Someone who leaves a group at the provider keeps their session for up to 12 hours | security | open |
+| [KN14](kn14-a-tail-that-is-behind-leaves-events-out.md) | A tail that was 20 s behind left events out | lost data | fixed; the rest is a limit |
+| [KN15](kn15-pagerduty-alerts-stayed-open.md) | PagerDuty alerts stayed open for good | wrong answer | fixed; the rest is a limit |
+| [KN16](kn16-most-of-a-blobs-copies.md) | Events were lost with most of a blob's copies | lost data | fixed; the rest is open |
+| [KN16](kn16-stale-files-and-joint-rollbacks.md) | Log replicas that go back together, and cluster files that lack a log node | lost data | fixed; the rest is a limit |
+| [KN19](kn19-a-gap-in-a-source.md) | A gap in a source could not be filled | lost data | fixed; the rest is a limit |
+| [KN21](kn21-a-tail-across-a-rollback.md) | A tail left out events after a rollback | wrong answer | fixed; the rest is a limit |
+| [KN23](kn23-a-leaver-keeps-their-session.md) | Someone who leaves a group at the provider keeps their session for up to 12 hours | security | a limit |
 | [KN25](kn25-a-restore-brings-revoked-tokens-back.md) | A restore brought revoked tokens back | security | partly fixed |
-| [KN26](kn26-certificates-cannot-be-revoked.md) | Certificates can't be revoked | security | open |
-| [KN27](kn27-metrics-need-no-token.md) | `/metrics` needs no token | security | open |
+| [KN26](kn26-certificates-cannot-be-revoked.md) | Certificates can't be revoked | security | a limit |
+| [KN27](kn27-metrics-need-no-token.md) | `/metrics` needs no token | security | fixed |
 | [KN28](kn28-a-limited-token-saw-the-tenants-query-time.md) | A limited token saw the whole tenant's `query_cpu_seconds`, and titles that name other datasets | security | partly fixed |
 | [KN29](kn29-deleted-values-in-names-and-files.md) | Deleted values outlasted `erase_within` in field names, and in a stopped query node's file | security | partly fixed |
 | [KN30](kn30-the-fleet-run-collapses.md) | The `fleet` run collapses in its warm-up | hang | open, no time |
 | [KN31](kn31-a-slow-fleet-multiplied-a-wide-query.md) | A wide query on starved nodes multiplied its own work | hang | partly fixed |
-| [KN32](kn32-sequences-of-lost-log-nodes.md) | Some sequences of lost log nodes stop a log though a majority is up | hang | no fix is possible for the first two cases below |
-| [KN33](kn33-one-more-host-beside-a-lost-zone.md) | Beside a lost zone, one more lost host stops its logs | hang | open |
+| [KN32](kn32-sequences-of-lost-log-nodes.md) | Some sequences of lost log nodes stop a log though a majority is up | hang | open |
+| [KN33](kn33-one-more-host-beside-a-lost-zone.md) | Beside a lost zone, one more lost host stops its logs | hang | a limit |
 | [KN34](kn34-writes-are-refused-after-clocks-ran-ahead.md) | Writes are refused after clocks ran ahead and were set right | hang | partly fixed |
-| [KN35](kn35-unknown-keys-are-refused-after-a-rollback.md) | Unknown keys, and so shippers, are refused for a while after some rollbacks | availability | partly fixed |
+| [KN35](kn35-unknown-keys-are-refused-after-a-rollback.md) | Unknown keys, and so shippers, are refused for a while after some rollbacks | availability | fixed; the rest is a limit |
 | [KN36](kn36-deletes-pile-up.md) | Deletes were refused while a blob node was away | broken promise | partly fixed |
-| [KN39](kn39-a-starting-node-knew-no-targets.md) | A node that started while a log was down told nobody | wrong answer | partly fixed |
+| [KN39](kn39-a-starting-node-knew-no-targets.md) | A node that started while a log was down told nobody | wrong answer | fixed |
 | [KN43](kn43-a-crowd-slows-other-tenants.md) | One tenant's crowd slows the others | broken promise | open, no time |
 | [KN45](kn45-expiry-waited-after-a-lengthening.md) | Expiry waits after retention is lengthened | late expiry | open |
 | [KN47](kn47-concurrent-queries-is-for-each-node.md) | `concurrent_queries` is for each node, and for each lane | broken promise | open |
@@ -65,67 +104,67 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [KN49](kn49-usage-of-removed-nodes-and-dropped-datasets.md) | Usage loses a removed node's part, and counts dropped datasets | availability, wrong usage | partly fixed |
 | [KN53, KN74](kn53-kn74-failures-on-crowded-cores.md) | Tests that failed on crowded cores | flaky test | partly fixed |
 | [KN54, KN57, KN62](kn54-kn57-kn62-what-ci-leaves-out.md) | What CI and the checker leave out | gap in the tests | partly fixed |
-| [KN55, KN65](kn65-a-replay-started-again.md) | A takeover's replay started again | broken promise | partly fixed |
+| [KN55, KN65](kn65-a-replay-started-again.md) | A takeover's replay started again | broken promise | fixed |
 | [KN58](kn58-looser-tests.md) | The checker passed a false notice within 40 s of any fault | loose test | partly fixed |
 | [KN63](kn63-slices-passed-for-uncollected.md) | Saved slices passed for uncollected blobs | wrong measurement | fixed in the benchmark |
 | [KN67](kn67-partitions-unread-for-a-minute.md) | In one run against a mock broker, half of the partitions were unread after 60 s | hang | no bug found |
 | [KN68](kn68-roll-ups-by-subqueries.md) | Roll-ups by an uncorrelated subquery differ from PostgreSQL 15 | wrong answer, suspected | no bug |
-| [LAT1](lat1-a-failed-trys-claim-stood-for-its-retry.md) | After an accepted loss, a document got 201 in every resend, and was absent | lost data | partly fixed |
-| [LAT2](lat2-a-new-partitions-horizon-hid-a-loss.md) | After a long outage, a loss and more partitions, a resend did not save a lost document | lost data | partly fixed |
+| [LAT1](lat1-a-failed-trys-claim-stood-for-its-retry.md) | After an accepted loss, a document got 201 in every resend, and was absent | lost data | fixed |
+| [LAT2](lat2-a-new-partitions-horizon-hid-a-loss.md) | After a long outage, a loss and more partitions, a resend did not save a lost document | lost data | fixed |
 | [KN70](kn70-refused-while-rules-are-on-time.md) | Batches are refused as a surge while no rule is late | broken promise | open, no time |
-| [LED7](led7-a-restart-lost-the-reserve-to-root.md) | On ext4 disks that root had filled, a restart of the log nodes stopped the cluster | hang | partly fixed |
-| [LST5](lst5-a-replay-took-batches-whose-stamps-trailed.md) | After a stop and an accepted loss, a lost delete's repeat took later events | lost data | partly fixed |
-| [PRB3](prb3-held-repeats-came-back-after-a-drop.md) | Repeats that a paused ingest node held brought dropped documents back | deleted data returns | fixed as far as is possible |
-| [SHP12](shp12-send-after-a-replacement.md) | `send` after `send --replace` saves the same file again | wrong answer | partly fixed |
+| [LED7](led7-a-restart-lost-the-reserve-to-root.md) | On ext4 disks that root had filled, a restart of the log nodes stopped the cluster | hang | fixed |
+| [LST5](lst5-a-replay-took-batches-whose-stamps-trailed.md) | After a stop and an accepted loss, a lost delete's repeat took later events | lost data | fixed |
+| [PRB3](prb3-held-repeats-came-back-after-a-drop.md) | Repeats that a paused ingest node held brought dropped documents back | deleted data returns | fixed; the rest is a limit |
+| [SHP12](shp12-send-after-a-replacement.md) | `send` after `send --replace` saves the same file again | wrong answer | fixed |
 | [DRV1](drv1-lists-of-times-and-uuids.md) | A driver's list of times or uuids was compared as text | wrong answer | fixed |
 | [DRV2](drv2-times-in-set-operations.md) | A set operation did not read a field's strings as times | wrong answer | fixed |
 | [DRV3](drv3-quoted-arrays-took-no-type.md) | A quoted array did not take the type of the value sought in it | wrong answer | fixed |
 | [DRV6](drv6-investigate-and-the-deciding-aggregate.md) | Investigate applied a `FILTER` that did not decide | wrong answer | fixed |
 | [DRV7](drv7-time-formats-and-the-local-zone.md) | `--time-format` dropped an offset after `%+`, and went by the sender's zone | wrong answer | fixed |
 | [LST1](lst1-a-refusal-ends-the-connection.md) | At a rate limit, rsyslog's equal lines are still mostly lost | lost data | fixed |
-| [LST3](lst3-a-period-that-ends-while-stamps-trail.md) | After `--end-replays`, repeats under old UUIDv7s take later events if stamps trailed | lost data | partly fixed |
-| [NA1](na1-tokens-go-to-whoever-takes-a-port.md) | Without TLS, whoever took a dead node's port was sent the admin token | security | partly fixed |
+| [LST3](lst3-a-period-that-ends-while-stamps-trail.md) | After `--end-replays`, repeats under old UUIDv7s take later events if stamps trailed | lost data | fixed |
+| [NA1](na1-tokens-go-to-whoever-takes-a-port.md) | Without TLS, whoever took a dead node's port was sent the admin token | security | fixed; the rest is a limit |
 | [NR7](nr7-init-on-a-replaced-disk.md) | `init` on a replaced disk passed it off as one that forgot nothing | lost data | fixed if any node that saw a record answers |
-| [NT1](nt1-held-up-outside.md) | A retry after a long outage counted again | wrong answer | partly fixed |
-| [NZ2](nz2-given-up-blocks-are-collected.md) | Blocks that only given-up records name are collected, although the node that has those records may return | lost data | partly fixed |
-| [OLD1](old1-logs-resume-on-disks-from-before-a-loss.md) | Logs resumed on disks from before an accepted loss | lost data | partly fixed |
-| [OPR1](opr1-an-expired-receipt-passed-for-a-loss.md) | A resent `_bulk` saved a document again that it had left out | wrong answer | partly fixed |
-| [OPR3](opr3-a-rewind-lengthened-tokens.md) | After a rewind, expiring tokens and groups lasted too long | access | partly fixed |
-| [OPS1](ops1-formats-changed-within-a-version.md) | Formats changed within cluster version 2, between 5ef34b7 and d33a325 (also OPS2) | hang, broken promise | partly fixed |
-| [PAG6](pag6-no-silence-for-an-hour.md) | An alert can't be silenced for an hour on the page | missing feature | open |
-| [PRB1](prb1-healthy-indexes-aged-in-anothers-outage.md) | A `_bulk`'s healthy indexes count twice after another's long outage | wrong answer | partly fixed |
-| [PRB5](prb5-a-label-that-was-not-sought-passed-for-deleted.md) | An unknown rule's alerts were resolved though their events remained | wrong answer | partly fixed |
-| [PRB6](prb6-lines-for-an-index-of-no-allowed-name.md) | A syslog daemon's lines for an index of no allowed name were dropped unnoticed | lost data | partly fixed |
+| [NT1](nt1-held-up-outside.md) | A retry after a long outage counted again | wrong answer | fixed; the rest is a limit |
+| [NZ2](nz2-given-up-blocks-are-collected.md) | Blocks that only given-up records name are collected, although the node that has those records may return | lost data | fixed |
+| [OLD1](old1-logs-resume-on-disks-from-before-a-loss.md) | Logs resumed on disks from before an accepted loss | lost data | fixed; the rest is a limit |
+| [OPR1](opr1-an-expired-receipt-passed-for-a-loss.md) | A resent `_bulk` saved a document again that it had left out | wrong answer | fixed |
+| [OPR3](opr3-a-rewind-lengthened-tokens.md) | After a rewind, expiring tokens and groups lasted too long | access | fixed |
+| [OPS1](ops1-formats-changed-within-a-version.md) | Formats changed within cluster version 2, between 5ef34b7 and d33a325 (also OPS2) | hang, broken promise | closed |
+| [PAG6](pag6-no-silence-for-an-hour.md) | An alert can't be silenced for an hour on the page | missing feature | fixed |
+| [PRB1](prb1-healthy-indexes-aged-in-anothers-outage.md) | A `_bulk`'s healthy indexes count twice after another's long outage | wrong answer | fixed; the rest is a limit |
+| [PRB5](prb5-a-label-that-was-not-sought-passed-for-deleted.md) | An unknown rule's alerts were resolved though their events remained | wrong answer | fixed |
+| [PRB6](prb6-lines-for-an-index-of-no-allowed-name.md) | A syslog daemon's lines for an index of no allowed name were dropped unnoticed | lost data | fixed |
 | [RD2](rd2-empty-disk-beside-a-dead-node.md) | A log node on an old or empty disk needs an operator while another is dead | hang | no fix is possible |
-| [RE1](re1-tenants-together-fill-a-shard.md) | Many tenants, each within its quotas, together fill a shard's state | crash | partly fixed |
-| [RET2](ret2-a-repeat-was-refused-for-earlier-events.md) | After `--end-replays`, a delete's repeat was refused for events from before it | needless refusal | partly fixed |
-| [RET3](ret3-a-new-delete-needs-shards-that-were-left.md) | After a replay period, a new delete needs shards that its dataset has left | needless refusal | open |
-| [REV1](rev1-a-delete-under-way-is-refused.md) | after a restore, the repeat of a delete that was under way got 409 | broken promise | fixed if the backup has the delete in any shard |
-| [RG6](rg6-null-for-want-of-a-result.md) | Functions gave NULL where PostgreSQL has a result | wrong answer | partly fixed |
-| [RIP4](rip4-returning-nodes-stopped-every-log.md) | Nodes that returned after an accepted loss stopped every log | availability | partly fixed |
-| [RP1](rp1-a-late-firing-outlives-its-end.md) | A `firing` that reached an Alertmanager after its `resolved` stayed for two hours | wrong answer | partly fixed |
+| [RE1](re1-tenants-together-fill-a-shard.md) | Many tenants, each within its quotas, together fill a shard's state | crash | fixed |
+| [RET2](ret2-a-repeat-was-refused-for-earlier-events.md) | After `--end-replays`, a delete's repeat was refused for events from before it | needless refusal | fixed |
+| [RET3](ret3-a-new-delete-needs-shards-that-were-left.md) | After a replay period, a new delete needs shards that its dataset has left | needless refusal | fixed |
+| [REV1](rev1-a-delete-under-way-is-refused.md) | after a restore, the repeat of a delete that was under way got 409 | broken promise | fixed; the rest is a limit |
+| [RG6](rg6-null-for-want-of-a-result.md) | Functions gave NULL where PostgreSQL has a result | wrong answer | fixed; the rest is a limit |
+| [RIP4](rip4-returning-nodes-stopped-every-log.md) | Nodes that returned after an accepted loss stopped every log | availability | fixed |
+| [RP1](rp1-a-late-firing-outlives-its-end.md) | A `firing` that reached an Alertmanager after its `resolved` stayed for two hours | wrong answer | fixed; the rest is a limit |
 | [RQ1](rq1-a-stalled-node-honoured-a-revoked-token.md) | A paused or starved node honoured a revoked token | security | partly fixed |
-| [RUN3](run3-survivors-of-a-loss-counted-twice.md) | After an accepted loss, surviving documents with an `_id` counted twice when they were sent again | wrong answer | open |
-| [SHP1](shp1-a-burst-of-equal-lines.md) | a burst of equal lines through rsyslog was mostly lost, with 201 for each | lost data | partly fixed |
-| [SHP2](shp2-a-quota-on-one-index.md) | a quota on one index made rsyslog's lines for the others count twice | wrong answer | partly fixed |
+| [RUN3](run3-survivors-of-a-loss-counted-twice.md) | After an accepted loss, surviving documents with an `_id` counted twice when they were sent again | wrong answer | fixed |
+| [SHP1](shp1-a-burst-of-equal-lines.md) | a burst of equal lines through rsyslog was mostly lost, with 201 for each | lost data | fixed |
+| [SHP2](shp2-a-quota-on-one-index.md) | a quota on one index made rsyslog's lines for the others count twice | wrong answer | fixed; the rest is a limit |
 | [ZAP7](zap7-an-old-mtime-hid-a-change-of-type.md) | A CSV that d33a325 began was resumed with other types if its mtime was old | wrong answer | fixed |
 | [END1](end1-survivors-had-new-documents-refused.md) | After an accepted loss, new documents that equalled a survivor got 409 | lost data | fixed |
 | [END4](end4-a-new-key-was-refused-too.md) | After an accepted loss, a document that got 409 was refused under a new key too | broken promise | fixed |
 | [ZAP1](zap1-lookups-timed-out-together.md) | After an erasure, concurrent repeats got 503 again and again | hang | fixed |
-| [SND1](snd1-a-repeat-starved-by-other-senders.md) | A repeat that other senders starved at a rate counted twice | wrong answer | partly fixed |
-| [THR1](thr1-stand-ins-aged-in-an-outage.md) | Stand-ins aged while another index failed their request, and counted twice | wrong answer | partly fixed |
+| [SND1](snd1-a-repeat-starved-by-other-senders.md) | A repeat that other senders starved at a rate counted twice | wrong answer | fixed; the rest is a limit |
+| [THR1](thr1-stand-ins-aged-in-an-outage.md) | Stand-ins aged while another index failed their request, and counted twice | wrong answer | fixed; the rest is a limit |
 | [THR3](thr3-a-waived-request-was-partly-saved.md) | At a rate, an equal request that was new was partly saved, and its retry doubled that | wrong answer | fixed |
 | [END2](end2-equal-requests-passed-the-rates.md) | Equal requests that were saved as new passed the rates uncharged | broken promise | fixed |
 | [END3](end3-a-long-list-of-dates-was-refused.md) | A driver's long list of dates was refused | broken promise | fixed |
 | [ZAP2](zap2-a-replacement-forked-a-file.md) | After a replacement by its copy, what a file gained was saved twice | wrong answer | fixed |
 | [ZAP3](zap3-one-line-stripped-all-stand-ins.md) | One line with a name twice cost all stand-ins of its request their fields | deleted data stays | fixed |
-| [ZAP4](zap4-rsyslog-reported-its-own-reports.md) | One refused line made rsyslog report its own reports without end | broken promise | partly fixed |
-| [ZAP5](zap5-a-drop-raced-the-send-of-a-replacements-file.md) | A drop during `send` of a replacement's file made later ones skip it | lost data | partly fixed |
-| [ZAP6](zap6-a-marked-requests-retry-counted-twice.md) | After a lost reply, rsyslog's retry in the same bytes counted twice | wrong answer | partly fixed |
-| [SK2](sk2-bulk-items-refused-for-a-nodes-memory.md) | A large `_bulk` for several indexes was answered 200, with sound items refused for the node's memory | lost data | partly fixed |
+| [ZAP4](zap4-rsyslog-reported-its-own-reports.md) | One refused line made rsyslog report its own reports without end | broken promise | fixed; the rest is a limit |
+| [ZAP5](zap5-a-drop-raced-the-send-of-a-replacements-file.md) | A drop during `send` of a replacement's file made later ones skip it | lost data | fixed |
+| [ZAP6](zap6-a-marked-requests-retry-counted-twice.md) | After a lost reply, rsyslog's retry in the same bytes counted twice | wrong answer | fixed; the rest is a limit |
+| [SK2](sk2-bulk-items-refused-for-a-nodes-memory.md) | A large `_bulk` for several indexes was answered 200, with sound items refused for the node's memory | lost data | fixed; the rest is a limit |
 | [STR2](str2-removed-zone-fills-disks.md) | Removing a lost zone filled the other disks | broken promise | partly fixed |
-| [TD1](td1-small-node-refused-a-saved-bulk.md) | A node that could not hold a `_bulk` said 413 although another had saved it, so its halves counted twice | wrong answer | partly fixed |
-| [UPG2](upg2-an-interrupted-csv-was-not-resumed.md) | a CSV that d33a325 had begun was not resumed | broken promise | partly fixed |
+| [TD1](td1-small-node-refused-a-saved-bulk.md) | A node that could not hold a `_bulk` said 413 although another had saved it, so its halves counted twice | wrong answer | fixed; the rest is a limit |
+| [UPG2](upg2-an-interrupted-csv-was-not-resumed.md) | a CSV that d33a325 had begun was not resumed | broken promise | fixed; the rest is a limit |
 | [A read of a coded blob heeded a delete that had been voided
 
 - Status](locate-heeded-voided-deletes.md) | fixed | broken promise | fixed |
@@ -232,7 +271,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [FNC6](fnc6-a-fenced-cluster-took-deletes.md) | A fenced cluster acknowledged deletes | deleted data returns | fixed |
 | [FNC7](fnc7-claims-counted-as-a-backlog.md) | The fence's claims looked like a backlog of the retention workers | broken promise | fixed |
 | [FS3](fs3-a-file-without-an-outline.md) | an edit of a file that d33a325 had sent counted twice | wrong answer | fixed |
-| [FNL1](fnl1-a-compactor-stays-degraded.md) | A compactor stayed degraded after a split had healed | broken promise | open |
+| [FNL1](fnl1-a-compactor-stays-degraded.md) | A compactor stayed degraded after a split had healed | broken promise | fixed |
 | [FUL1](ful1-a-delete-on-full-log-disks.md) | A delete was refused on full log disks | hang | fixed |
 | [FXA1](fxa1-uuid-parameters.md) | A parameter beside a uuid could not be prepared | broken promise | fixed |
 | [FXA2](fxa2-weights-in-listing-subqueries.md) | Weights repeated the rows of subqueries that only list | wrong answer | fixed |
@@ -306,7 +345,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [THR4](thr4-stand-ins-were-dropped-in-silence.md) | Stand-ins that were taken for a retry were dropped with no report | broken promise | fixed |
 | [THR5](thr5-a-waived-request-passed-a-quota.md) | At a full quota, an equal request that was new was saved as its equal's key expired | broken promise | fixed |
 | [HLD1](hld1-a-dropped-datasets-keys-aged.md) | A dropped dataset's keys aged while another shard was down, so its events returned | deleted data returns | fixed |
-| [HLD2](hld2-ids-aged-while-their-new-batch-failed.md) | Ids aged while their new batch failed, so documents counted twice | wrong answer | partly fixed |
+| [HLD2](hld2-ids-aged-while-their-new-batch-failed.md) | Ids aged while their new batch failed, so documents counted twice | wrong answer | fixed; the rest is a limit |
 | [HLD3](hld3-a-repeat-waited-for-a-shard-that-was-left.md) | A Loki or OTLP repeat waited for a shard that its dataset had left, so deleted events returned | deleted data returns | fixed |
 | [AUD2](aud2-a-repeat-held-off-by-its-own-debt.md) | A repeat was held off by its own debt until it counted twice | wrong answer | fixed |
 | [AUD4](aud4-quotas-after-a-pause-or-restart.md) | Quotas were passed through a node that had been paused or restarted | broken promise | fixed |
@@ -370,8 +409,8 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [DRV4](drv4-a-drop-missed-shards-outside-the-read-set.md) | After a drop, a new load was refused if its earlier shards had left the read set | lost data | fixed |
 | [PRB4](prb4-a-load-after-two-drops-was-refused.md) | After two drops, a new load of a once partitioned dataset was mostly refused | lost data | fixed |
 | [PRB7](prb7-a-recurring-refused-line-had-one-stand-in.md) | With `"equal_requests": "keep"`, a refused syslog line that recurred had one stand-in | lost data | fixed |
-| [PRQ1](prq1-a-misread-file-looks-new.md) | A Parquet file that an earlier release misread is saved again | wrong answer | no fix is possible |
-| [PRQ2](prq2-seconds-met-elsewhere-first.md) | A parameter that was first met elsewhere still missed events in `to_timestamp` | wrong answer | partly fixed |
+| [PRQ1](prq1-a-misread-file-looks-new.md) | A Parquet file that an earlier release misread is saved again | wrong answer | a limit |
+| [PRQ2](prq2-seconds-met-elsewhere-first.md) | A parameter that was first met elsewhere still missed events in `to_timestamp` | wrong answer | fixed |
 | [PRQ3](prq3-a-later-groups-codec.md) | A later row group's LZ4 went unchecked | crash | fixed |
 | [PRL1](prl1-a-handover-made-ids-look-young.md) | After a change of partitions, ids aged while their retry failed | wrong answer | fixed |
 | [PRL2](prl2-a-stall-for-each-failing-retry.md) | Each failing retry appended a record to every shard of its dataset | cost | fixed |
@@ -398,7 +437,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [RIP3](rip3-a-deletes-copies-were-unchecked-after-the-period.md) | After `--end-replays`, the repeat of a delete that its home had kept took later events | lost data | fixed |
 | [SND6](snd6-an-opaque-keys-repeat-after-the-period.md) | After `--end-replays`, a delete's repeat under an opaque key took later events | lost data | fixed |
 | [RUN1](run1-a-rewind-undid-a-right-expiry.md) | A rewind undid an expiry from before the leap | deleted data returns | fixed |
-| [RUN2](run2-a-rewind-left-labels-in-the-future.md) | After a rewind, deletes missed the labels that wrong clocks had dated | broken promise | partly fixed |
+| [RUN2](run2-a-rewind-left-labels-in-the-future.md) | After a rewind, deletes missed the labels that wrong clocks had dated | broken promise | fixed |
 | [SHP3](shp3-array-of-approximate-percentiles.md) | an array of `approx_percentile` was a label, so a rule with `for` might never fire | missed alert | fixed |
 | [SHP4](shp4-array-chosen-by-a-percentile.md) | an array of names that a percentile ordered or filtered vanished from its alert | missed alert | fixed |
 | [SHP5](shp5-another-columns-filter.md) | A rule's chart applied another column's `FILTER` | wrong answer | fixed |
@@ -419,7 +458,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [SQL7](sql7-weights-in-subqueries.md) | Weights stopped at a subquery with LIMIT or OFFSET | wrong answer | fixed |
 | [SQL8](sql8-minus-and-concat-of-json.md) | `-` and `\|\|` did not read an event's JSON | wrong answer | fixed |
 | [STL1](stl1-a-finished-delete-waited-for-an-old-shard.md) | A finished delete's repeat waited for a shard that its dataset had left | lost data | fixed |
-| [STL2](stl2-a-slow-senders-batches-look-earlier.md) | A delete's repeat took later batches from a sender whose clock was behind | lost data | no fix is possible |
+| [STL2](stl2-a-slow-senders-batches-look-earlier.md) | A delete's repeat took later batches from a sender whose clock was behind | lost data | fixed |
 | [STO1](sto1-returning-nodes-delete-kept-events.md) | Blob nodes that returned after an accepted loss deleted the events that it had kept | lost data | fixed |
 | [STO2](sto2-stale-copies-prevent-a-salvage.md) | A stale blob node's copies kept a dataset from being salvaged, and were then deleted | lost data | fixed |
 | [STO3](sto3-zone-lost-during-a-move.md) | A zone that was lost while logs moved within it stopped them | hang | fixed |

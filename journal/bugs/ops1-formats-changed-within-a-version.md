@@ -1,9 +1,9 @@
 # OPS1: Formats changed within cluster version 2, between 5ef34b7 and d33a325 (also OPS2)
 
-- Status: partly fixed: 5ef34b7 is still not refused before `finalize`
+- Status: closed: 5ef34b7 was never released, and nothing upgrades from it host by host
 - Kind: hang, broken promise
 - Found by: a model's outside test
-- Test: `TestFormatsChangeOnlyOnPurpose` in test/layers. `TestOpenBugs/OPS1` in test/known is expected to fail
+- Test: `TestFormatsChangeOnlyOnPurpose` in test/layers.
 - Cost: none
 - Upgrade: From any build before d33a325, such as the unreleased 5ef34b7, stop every host before you start the new build, and do not go back.
 
