@@ -56,6 +56,56 @@ small groups). It is far too slow for every answer, so:
 Not covered: positions are compared only within one generator, which has one clock. A write whose outcome stays unknown leaves the
 tenant's later answers undecided; they are counted, and the verdict is then not "held".
 
+## Small batches, and a cluster that refuses them
+
+`fleet` sends 57,000 batches a second. Earlier pages say 45,000, which was never counted, so the summary now prints the planned and the saved rate.
+The generator cost about 200 µs for each, and against a cluster that refused it filled its cores and 8.7 GB.
+
+**The profile** (5,600 batches a second, 190 µs each): net/http's write and read loops 36%, the calling goroutine's share of the call 29%, and encoding 14%. System calls were a fifth of it all.
+
+- **Batches go through fasthttp,** which does all of a call in the caller's goroutine. It can't cancel a call, so a dead node's calls are ended by closing their connections. It also does not notice that a node has closed an
+  idle connection, which would count as a dropped call in `restart`, so idle ones are closed when a node fails or comes back. Queries and the fault checker stay on net/http. Version 1.73 was taken because the latest would have raised the product's zstd library.
+- **A tenant's 20 producers share a goroutine,** so `fleet` has 3,000 timers and stacks in place of 60,000. This was not measured by itself.
+- **Open batches and retries are bounded over all tenants.** 256 for each of 3,000 tenants was no bound. A batch of unknown outcome that finds no room is kept as its seed and key, and sent again after the run.
+- **The ledger packs a write into 64 bytes with no pointers,** from about 270 with a closure. By arithmetic, 15 minutes of `fleet` take 3.3 GB. The check of positions sorts one acknowledgement for each shard and query, and no longer all 51 million. A run of that length was not made.
+
+Against a stub server that answers on a 250 ms tick, with 450 tenants and 8,500 batches a second, on two cores. Old and new ran alternately. The machine's load average was 300 to 500 on 32 cores, so trust the ratios more than the times.
+
+| | Old | New |
+| --- | --- | --- |
+| All saved: µs a batch | 208, 170, 175 | 120, 113, 110 |
+| Peak memory, MB | 1,388, 1,139, 996 | 551, 364, 361 |
+| All refused for 12 s: µs a batch, with its retries | 611, 462, 578 | 159, 178, 179 |
+| Peak memory, MB | 4,032, 2,812, 3,975 | 607, 837, 478 |
+| Seconds until the 12 s run had ended | 50, 44, 47 | 21, 18, 17 |
+
+**The goal of 90 µs is not shown.** At a load average near 110, and with 11,300 batches a second, three pairs gave 145 and 96, 219 and 123, and 148 and 125. The last of those new runs left 0.7% of its batches unsent.
+In two of the three refused runs the new generator was starved of CPU, and left two fifths unsent. The old one sent them tens of seconds late. Both count as misses.
+What is left is the two system calls (a quarter) and encoding (a fifth), and the rest of the profile is flat.
+
+Two savings were left alone, since they would make the load easier. Sending on a tick of a few milliseconds would hand the cluster its batches in groups. Leaving out the Huffman table of a tiny batch would spare its decoder too.
+
+**A wrong guess.** I first let 32,768 batches wait for a retry in every run. With `Retry-After: 1` that was three times the load of 600 tenants. Connections, idle ones too, then used up the limit of 20,000 open files, probes failed,
+and 20,000 batches became unknown. Now retries are a second's batches, and idle connections are closed when files are short.
+
+On a real cluster with TLS and two ingest nodes, three pairs gave acknowledgements the same p99: 340 to 405 ms new, and 340 to 395 old. One earlier new run had 7.5 s, at a load average over 400, and it did not recur.
+
+## The `weeks` run
+
+**Costs are measured on the idle cluster, and waits under load.** At its bar, a lone delete over two billion rows takes one CPU-second. The load beside it takes about one each second, unevenly.
+The slope of the whole run's CPU can't show the bar for history either: 2 µs an event over 14 days is 0.003 cores at that size. So `project` multiplies the slope of a delete by the 2,016 that an event meets, and adds two erasures.
+New dashboards and first-time queries are reported apart, and are not in that sum.
+
+**The history is stored regrouped.** A compactor takes one job at a time for a dataset, at about 300 ns a row, which would be ten minutes. In a trial on c1638c7, with six hours of which four were regrouped, searches passed over 232 of 312 blocks by their buckets,
+and the compactor regrouped nothing again. Filling cost 2.4 µs and 21 bytes a row, and 1 GB for each worker (one run, 24M rows).
+
+**"Erase a day" is a delete of two fifths of it.** A delete of the whole day would leave no rows to rewrite, and a shorter `erase_within` would rewrite everything. A block that has lost a quarter of its rows is rewritten at once.
+Two small runs gave 416 and 454 ns a row on compactors. That leaves out blob nodes, and what query nodes must then build again.
+
+**"Served" is a property of the query.** If the system said which panels it had served, it could pass by serving fewer.
+
+Not covered: panels are asked whole, so the bar on first buckets is held to the whole answer until the benchmark asks for instalments. The tool was tried on at most 23M rows.
+
 ## Choices where the target is silent
 
 - **A fraction of a group** keeps tenants at about their sizes and thins the ranks evenly. Scaling all 75 down would have made batches

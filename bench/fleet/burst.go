@@ -223,7 +223,7 @@ func (r *burstRun) ask(ctx context.Context, t *burstTenant) error {
 
 func (r *burstRun) report(grown time.Duration) {
 	verdict := map[bool]string{true: "held", false: "MISSED"}
-	fmt.Printf("%-6s %d partitions within %v: %.1f s\n", verdict[grown > 0 && grown <= growWithin], r.Partitions, growWithin, grown.Seconds())
+	fmt.Printf("%-6s %d partitions within %v: %.1f s\n", verdict[grown > 0 && grown <= growWithin], r.Partitions, min(growWithin, r.Duration), grown.Seconds())
 	for _, kind := range []string{"batches", "wide queries", "deletes", "calm batches", "calm queries"} {
 		waits := []time.Duration{0}
 		for _, t := range r.tries[kind] {
