@@ -16,7 +16,7 @@ func clientOf(t *testing.T, handlers ...http.HandlerFunc) *Client {
 	for _, h := range handlers {
 		server := httptest.NewServer(h)
 		t.Cleanup(server.Close)
-		c.Nodes = append(c.Nodes, Node{Role: "ingest", HTTP: server.URL})
+		c.Nodes = append(c.Nodes, Node{Role: "ingest", HTTP: server.URL + "/prefix"}) // as bench/peers has it
 	}
 	client := NewClient(&c)
 	t.Cleanup(client.Close)

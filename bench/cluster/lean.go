@@ -66,7 +66,8 @@ func (all *leanPools) makeRoom() {
 }
 
 func (all *leanPools) add(ctx context.Context, url string, config *tls.Config) *leanPool {
-	scheme, address, _ := strings.Cut(url, "://")
+	scheme, rest, _ := strings.Cut(url, "://")
+	address, _, _ := strings.Cut(rest, "/")
 	p := &leanPool{ctx: ctx, all: all, open: map[*leanConn]struct{}{}}
 	p.client = fasthttp.HostClient{
 		Addr: address, IsTLS: scheme == "https", TLSConfig: config, Dial: p.dial,
