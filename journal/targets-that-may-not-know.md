@@ -33,7 +33,7 @@ The evaluator skips the name first, so that no true outage can have it when a re
 
 A second wrong guess was that only ranked nodes matter. A reserve that is cut off takes all the others for dead, stands in, and gives the same false notice. So the evaluator calls all seven readers, every 5 s, and only for shards with a rule that notifies PagerDuty.
 
-A node that can read the log while no peer hears it, and only then loses the log and is lost, holds a name that is not resolved. That is [open](bugs/kn15-pagerduty-alerts-stayed-open.md#what-is-open).
+At first a node that could read the log while no peer heard it held a name that was never resolved. Now [each round skips again](bugs/kn15-pagerduty-alerts-stayed-open.md).
 
 ## A host that can't reach a target
 
