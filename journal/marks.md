@@ -35,9 +35,10 @@ The first filter was buckets of 32-bit tags. Probing it was 69% of the ingest no
 | --- | --- | --- | --- | --- |
 | Backfill with ids, in no order over 30 days | 8.2, 8.5, 8.5 | 11.6, 11.7, 14.6 | 1.4 | 2.0 to 3.6 |
 | Spans, a fifth of them up to 30 s late | 9.1, 9.0, 10.8 | 12.9, 12.4, 10.3 | 1.4 | 2.0 to 3.0 |
-| Batches under UUIDv7 keys | 2.4, 1.4, 1.9 | 2.6, 2.0, 2.7 | 1.3 | 0.64 to 0.73 |
+| Batches under UUIDv7 keys | 1.9, 2.1, 2.0 | 1.5, 1.7, 1.3 | 0.75 | 0.62 to 0.54 |
+| Ids without times, one run of 2 million | 8.1 | 9.8 | 1.2 | 1.8 to 2.5 |
 
-The last row's runs took only seconds, and their rates differed fourfold, so the idle cost of eleven nodes decides them. Such batches get no marks and no lookups.
+Batches under UUIDv7 keys get no marks and no lookups. Their row is of 8 million events, 5,000 to a request, from 12 senders, at 512 MiB. It shows no cost, and is no gain of this change: the build had other changes too, and the machine was noisy. A first try with the smaller load took only seconds a run and went the other way, with 2.4, 1.4 and 1.9 against 2.6, 2.0 and 2.7. The first two rows are from before lookups also asked for the marks of erased rows, which adds a small question to each shard.
 
 The backfill's rate fell from about 160,000 events a second to between 51,000 and 104,000. The spans' rates were between 45,000 and 124,000 in both builds. In the one slow run that was sampled, the senders mostly waited in the batcher, which holds batches back to share blocks.
 
@@ -45,7 +46,7 @@ A lookup costs events × the blocks that meet their times. It was not measured b
 
 ## Tests
 
-`TestEventsCountOnceHoweverLateTheyComeAgain` in test/simulation has what the model left out: deletes, erasure, handovers and batches without ids, beside losses, pauses and tiny rooms. 271 seeds passed. The fault checker has the feature `marks`, and caught each of three planted bugs: forgotten claims that leave no times, forgotten receipts that leave none, and a merge that drops the marks.
+`TestEventsCountOnceHoweverLateTheyComeAgain` in test/simulation has what the model left out: deletes, erasure, handovers and batches without ids, beside losses, pauses and tiny rooms. 271 seeds passed. Its four usual seeds catch a build without `Abandon`, and one whose handovers leave the forgotten times behind. They missed one that forgets the survivors of a loss, which `TestDocumentsThatOutliveTheirClaimsCountOnce` catches. `TestAPausedBlockIsNotAddedAfterItsClaimWasForgotten` catches one without the fence. The fault checker has the feature `marks`, and caught each of three planted bugs: forgotten claims that leave no times, forgotten receipts that leave none, and a merge that drops the marks.
 
 ## Wrong guesses
 

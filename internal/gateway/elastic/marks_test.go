@@ -109,6 +109,7 @@ func TestAPausedBlockIsNotAddedAfterItsClaimWasForgotten(t *testing.T) {
 			first.Go(func() { f.wantDoubted(slow, timedDocuments(1, 10+variant)) })
 			time.Sleep(3 * time.Second)
 			f.send(other, timedDocuments(between(100, 400)...))
+			f.send(other, timedDocuments(400)) // A claim makes room for the one before it.
 			f.wantDoubted(other, timedDocuments(1, 2))
 			release()
 			first.Wait()
