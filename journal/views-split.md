@@ -75,9 +75,28 @@ What behaves differently:
 - **A rush as a spell of "busy".** A machine that is always busy would see no rush, and one that flaps around the limit would always close its segments late.
 - **Ranking a crowd by plain runs.** People in an incident refresh faster than the regulars, and would outrank them within a minute. A crowd's panel counts one run.
 
+## Faults
+
+The fault checker passed with the new seed 73519 (`--rate 1000 --shards 6 --watch-rate 2000 --ease 2 --also tails,replacements,backups`, all usual faults).
+
+**Only four of its eight planted bugs in views were shown to be caught.** They were run two or three at a time on four cores, under a load of 100 to 200, where they need a quiet machine. "A slice is taken to have the blocks that came after it" was **not caught**: only 7 answers came from slices. The random policy's test catches it in 4 s. The other two in slices had not ended after 18 minutes, and the one in late rows never began. The audit catches those three. c1638c7 was not run beside them, so it is not known whether the ranking leaves a starved node fewer slices to serve. All five runs that ended also had one to three violations of `fresh`. The one that was read was an answer that took over 5 s.
+
 ## Cost
 
-`bench/standard --rate 150k --warmup 65s --duration 60s --dense 5m --history 2M --seed 11 -- --replicas 1 --log 1 --blob 1`, on three cores of a machine whose other work had a load of 60 to 80. **One run each.** Every limit held in both, and no checked answer was wrong.
+`steady`, with `--seed 7301`, in turn on a quiet AMD EPYC machine of 32 cores. 0517db52 has other work of the same day too, so the difference is not the split's alone. No checked answer was wrong.
+
+| Run | Events per CPU-second | Query nodes, µs an event | Alert p99 | Panel p99 | Long panel p99 | Limits missed |
+| --- | --: | --: | --: | --: | --: | --- |
+| c1638c7, 1 | 199k | 2.46 | 28 ms | refused | refused | **Three: 89 panels got no answer** |
+| 0517db52, 1 | 243k | 1.59 | 20 ms | 110 ms | 108 ms | None |
+| c1638c7, 2 | 248k | 1.64 | 19 ms | 68 ms | 87 ms | None |
+| 0517db52, 2 | 258k | 1.49 | 19 ms | 108 ms | 122 ms | **One: the ten largest tenants' panels, at 295 ms** |
+| c1638c7, 3 | 227k | 1.79 | 22 ms | 112 ms | 112 ms | None |
+| 0517db52, 3 | 237k | 1.65 | 23 ms | 130 ms | 116 ms | None |
+
+An event is no dearer. Panels' p99 may be a little worse, at 108 to 130 ms against 68 and 112. Three runs can't tell, and neither miss was traced.
+
+Before that, a small run: `bench/standard --rate 150k --warmup 65s --duration 60s --dense 5m --history 2M --seed 11 -- --replicas 1 --log 1 --blob 1`, on three cores of a machine whose other work had a load of 60 to 80. **One run each.** Every limit held in both, and no checked answer was wrong.
 
 | | Query nodes, µs an event | Their share of all CPU | Alert p50, p99 | Panel p50, p99 | Largest query node |
 | --- | --: | --: | --- | --- | --: |
@@ -86,4 +105,4 @@ What behaves differently:
 
 All roles were a seventh cheaper in the second run, so that is the machine, and the share is the figure to trust. Its slowest alerts came as the generator itself lagged by 87 ms. This shows no large loss, and could not show a small one.
 
-**Not run:** `crowd`, `incident` and the takeovers, which need quiet cores for minutes. Only the tests guard what those won.
+**Not run:** `whale`, `crowd`, `incident` and the takeovers, which need quiet cores for minutes. Only the tests guard what those won.
