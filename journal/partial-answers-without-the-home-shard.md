@@ -24,5 +24,5 @@ The home's reply tells a query which shards there are, whether the dataset exist
 **What it gives up.** A complete answer may show a change that is in the home only, and so unacknowledged. If the home then fails, a later partial answer goes by the settings before it. No other shard can know of that change.
 Names that need every shard's fields are still refused, as with any missing shard.
 
-**Cost.** Only a query that allows a partial answer, and has failed to read the home, pays: one small question to each shard of the cluster, for at most a quarter of the read timeout. At thousands of shards that was not measured.
+**Cost.** Only a query that allows a partial answer, and has failed to read the home, pays: one small question to each shard of the cluster, for at most the read timeout. A quarter of that was tried first, and on overloaded cores named a healthy shard as missing. At thousands of shards that was not measured.
 Queries that come together could share a survey that begins after both, which was not built.

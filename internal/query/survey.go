@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/query/leaf"
@@ -13,9 +14,6 @@ import (
 // A partial answer can do without the dataset's home shard. A survey of all other shards then takes the place of the
 // home's reply. It asks every shard of the cluster, because a growth can put acknowledged events in a shard before
 // the others have heard of it. See journal/partial-answers-without-the-home-shard.md.
-
-// surveyShare is the part of a query's read timeout that a survey waits for. The query has spent one whole timeout on the home.
-const surveyShare = 4
 
 // survey is what a dataset's other shards say about it.
 type survey struct {
@@ -27,7 +25,12 @@ type survey struct {
 
 // surveyShards asks every shard but those that are known to be unreadable. It returns nil if no partial answer is safe.
 func (e *execution) surveyShards(ctx context.Context, unreadable []logtypes.Shard) *survey {
-	ctx, cancel := context.WithTimeout(ctx, e.req.ReadTimeout/surveyShare)
+	// A shard gets as long to answer as for a read, but half of the query's time must be left for the scan.
+	timeout := e.req.ReadTimeout
+	if deadline, limited := ctx.Deadline(); limited {
+		timeout = min(timeout, time.Until(deadline)/2)
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	layout := e.node.layout
 	shards := layout.ReadSet(e.req.Dataset, layout.Shards)

@@ -25,7 +25,6 @@ func (c *cluster) takeDown(shards ...logtypes.Shard) {
 	})
 }
 
-// tryPartial has the default timeout, which leaves the survey a second on busy cores.
 func (c *cluster) tryPartial(text string) (*Answer, error) {
 	return c.try(Request{SQL: text, AllowPartial: true})
 }
