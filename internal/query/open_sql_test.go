@@ -2,6 +2,7 @@ package query
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/lanternwatch/shardlog/internal/relational"
@@ -11,13 +12,21 @@ import (
 func TestAnEventAsJSONHasItsObjects(t *testing.T) {
 	c := newCluster(t, 1, 1)
 	c.sendEvents(fields{"u.id": int64(7)})
-	a := c.scan("SELECT to_jsonb(d)->>'u.id', to_jsonb(d)->'u'->>'id' FROM d")
-	if got := fmt.Sprint(a.Rows[0][0]); got != "7" {
-		t.Fatalf("by its dotted name the member is %s", got)
+	for text, rows := range map[string]string{
+		"SELECT to_jsonb(d)->>'u.id', to_jsonb(d)->'u'->>'id', to_jsonb(d)#>>'{u,id}', to_jsonb(d)->>'u' FROM d":           `[[7 7 7 {"id": 7}]]`,
+		"SELECT to_jsonb(d) ? 'u', to_jsonb(d) ? 'id', to_jsonb(d)->'other' IS NULL FROM d":                                "[[true false true]]",
+		`SELECT to_jsonb(d) @> '{"u": {"id": 7}}', to_jsonb(d) @> '{"u": {"id": 8}}', to_jsonb(d) @> '{"u.id": 7}' FROM d`: "[[true false true]]",
+		"SELECT j->'u'->>'id', count(*) FROM (SELECT to_jsonb(d) AS j FROM d) t GROUP BY 1":                                "[[7 1]]",
+		"SELECT to_jsonb(d)->>'u.id' FROM d GROUP BY to_jsonb(d)":                                                          "[[7]]",
+	} {
+		if a := c.expect(text, rows); len(a.Warnings) > 0 {
+			t.Errorf("%s warns %q", text, a.Warnings)
+		}
 	}
+	a := c.scan("SELECT j->'u'->>'id' FROM (SELECT to_jsonb(d) AS j FROM d LIMIT 1) t")
 	isolate.ExpectFailure(t, "DIA2", isolate.Limits{}, func(t *testing.T) {
-		if got := fmt.Sprint(a.Rows[0][1]); got != "7" && len(a.Warnings) == 0 {
-			t.Errorf("by its path the member is %s, with no warning", got)
+		if got := fmt.Sprint(a.Rows); got != "[[7]]" && len(a.Warnings) == 0 {
+			t.Errorf("above its scan the member is %s, with no warning", got)
 		}
 	})
 }
@@ -26,17 +35,14 @@ func TestATimeThatWasReadBackIsNoDistanceFromItsEvents(t *testing.T) {
 	c := newCluster(t, 1, 1)
 	c.sendEvents(fields{"k": int64(1)}) // Its time is 1 ns after the epoch.
 	const epoch = "'1970-01-01 00:00:00+00'::timestamptz"
-	text := "SELECT time > " + epoch + ", time - " + epoch + " > interval '0' FROM d"
-	a, err := c.try(Request{SQL: text, Session: utcSession{}})
-	c.must(err)
-	if got := fmt.Sprint(a.Rows[0][0]); got != "false" {
-		t.Fatalf("the event is later than its shown time: %s", got)
-	}
-	isolate.ExpectFailure(t, "DIA3", isolate.Limits{}, func(t *testing.T) {
-		if got := fmt.Sprint(a.Rows[0][1]); got != "false" {
-			t.Errorf("the difference is above zero: %s", got)
+	for _, condition := range []string{"time = $", "time - $ = interval '0'", "time - $ <= interval '0'", "$ - time >= interval '0'", "NOT time - $ > interval '0'"} {
+		text := "SELECT count(*) FROM d WHERE " + strings.ReplaceAll(condition, "$", epoch)
+		a, err := c.try(Request{SQL: text, Session: utcSession{}})
+		c.must(err)
+		if got := fmt.Sprint(a.Rows); got != "[[1]]" {
+			t.Errorf("%s gave %s", text, got)
 		}
-	})
+	}
 }
 
 type utcSession struct{ relational.Session }

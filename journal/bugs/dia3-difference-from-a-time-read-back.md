@@ -1,11 +1,9 @@
-# DIA3: `time - $1 > interval '0'` holds for the time that was just read
+# DIA3: `time - $1 > interval '0'` held for the time that was just read
 
-- Status: open
+- Status: fixed
 - Kind: wrong answer
-- Test: `TestATimeThatWasReadBackIsNoDistanceFromItsEvents` in internal/query is expected to fail
+- Test: `TestATimeThatWasReadBackIsNoDistanceFromItsEvents` in internal/query
 
-**How it shows.** On the PostgreSQL port, [U2](u2-times-read-back.md)'s fix covers comparisons of times. A difference still has the nanoseconds that the port cut.
+**How it showed.** On the PostgreSQL port, [U2](u2-times-read-back.md)'s fix covered comparisons of times. A difference still had the nanoseconds that the port cuts.
 
-**Workaround.** Compare the times themselves, as in `time > $1`.
-
-**Why it is open.** Cutting the time before a subtraction would hide the bound in `$1 - time < interval '1 hour'` from the planner, unless that learns to see through the cut. That was not tried.
+**Fix.** Where the difference between a time and a constant of whole microseconds is compared, the time is cut first (`differenceAsShown`). We feared that this would hide the bound in `$1 - time < interval '1 hour'`, but the cut only rises, so the planner solves it as before.

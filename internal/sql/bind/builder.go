@@ -38,7 +38,9 @@ type builder struct {
 	// typedByValue is set once a constant has got its type from its value, as CASE WHEN now() > x THEN 1 ELSE 'a' END does.
 	typedByValue bool
 
-	paths   map[*sql.Expr]fieldPath // where the JSON that is read from fields lies
+	paths map[*sql.Expr]fieldPath // where the JSON that is read from fields lies
+	// event is the call of EventFunction, if the statement has one.
+	event   *sql.Expr
 	items   map[*sql.Expr]*sql.Expr // what each array_agg collects
 	objects map[string]bool         // the fields that are read as JSON
 

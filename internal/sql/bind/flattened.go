@@ -141,6 +141,9 @@ func (b *builder) unlessFlattened(p fieldPath, ifFlattened, general *sql.Expr) *
 // hasKey is the operator ?.
 func (b *builder) hasKey(e, key *sql.Expr) *sql.Expr {
 	general := b.call("json_has", functions.JSONHas, e, key)
+	if e == b.event && isText(key) {
+		return b.not(b.isNull(b.child(e, key)))
+	}
 	path, isInField := b.paths[e]
 	if !isInField || !isText(key) {
 		return general
@@ -153,11 +156,25 @@ func (b *builder) hasKey(e, key *sql.Expr) *sql.Expr {
 // contains is the operator @> for JSON.
 func (b *builder) contains(whole, part *sql.Expr) *sql.Expr {
 	general := b.call("json_contains", functions.JSONContains, whole, part)
+	if whole == b.event && isText(part) && jsontext.KindOf(part.Value.Str()) == jsontext.Object {
+		return b.eventContains(part.Value.Str())
+	}
 	path, isInField := b.paths[whole]
 	if !isInField || !isText(part) || jsontext.KindOf(part.Value.Str()) != jsontext.Object {
 		return general
 	}
 	return b.unlessFlattened(path, b.logic(sql.OpAnd, b.membersContain(nil, path, part.Value.Str())...), general)
+}
+
+// eventContains is @> for the event and a constant object.
+func (b *builder) eventContains(object string) *sql.Expr {
+	var tests []*sql.Expr
+	for key, wanted := range jsontext.Members(object) {
+		member := b.child(b.event, b.constant(value.String(key)))
+		test := b.call("json_member_contains", functions.JSONContainsNested, member, b.constant(value.String(wanted)))
+		tests = append(tests, b.coalesce(test, b.constant(value.Bool(false))))
+	}
+	return b.logic(sql.OpAnd, tests...)
 }
 
 // membersContain appends a test of the flattened object at a path for each leaf of a constant object.
@@ -185,7 +202,8 @@ func init() {
 		}
 		withTime := t.buildObject([]*sql.Expr{t.constant(value.String(sql.TimeField)), args[0]})
 		others := t.builder.derived(sql.Derived{Kind: sql.DerivedEvent}, sql.JSONB)
-		return t.DeclareAs(t.coalesce(t.call("json_concat", functions.JSONConcat, others, withTime), withTime), sql.JSONB)
+		t.event = t.DeclareAs(t.coalesce(t.call("json_concat", functions.JSONConcat, others, withTime), withTime), sql.JSONB)
+		return t.event
 	})
 }
 

@@ -68,6 +68,9 @@ func (b *builder) child(parent, key *sql.Expr) *sql.Expr {
 	if isInField && isText(key) && len(path.keys) < jsontext.MaxDepth {
 		return b.located(path.with(key.Value.Str()), parent.Declared.Kind)
 	}
+	if parent == b.event && isText(key) {
+		return b.call("event_child", functions.EventChild, parent, key)
+	}
 	if parent.Declared.Kind == sql.JSON && key.Type != tString {
 		parent = b.withCaveat(parent, functions.IndexedScalar, key)
 	}

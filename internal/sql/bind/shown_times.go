@@ -31,6 +31,8 @@ func (b *builder) hidesDigits(e, constant *sql.Expr) bool {
 // asShown returns the sides of a comparison. An inequality moves its constant, which keeps a bound on the time a plain one.
 func (b *builder) asShown(op sql.Op, e, constant *sql.Expr) (*sql.Expr, *sql.Expr) {
 	switch {
+	case e.Op == sql.OpSub && e.Type == tInterval:
+		return b.differenceAsShown(e), constant
 	case op == sql.OpLt || op == sql.OpGe || !b.hidesDigits(e, constant):
 		return e, constant
 	case op == sql.OpGt || op == sql.OpLe:
@@ -38,6 +40,18 @@ func (b *builder) asShown(op sql.Op, e, constant *sql.Expr) (*sql.Expr, *sql.Exp
 		return e, b.declare(b.constant(value.Time(last)), constant.Declared)
 	}
 	return b.call("to_microsecond", functions.ToMicrosecond, e), constant
+}
+
+// differenceAsShown cuts the time in the difference between a time and a constant that was read back.
+func (b *builder) differenceAsShown(e *sql.Expr) *sql.Expr {
+	for i, arg := range e.Args {
+		if b.hidesDigits(arg, e.Args[1-i]) {
+			args := slices.Clone(e.Args)
+			args[i] = b.call("to_microsecond", functions.ToMicrosecond, arg)
+			return b.operator(sql.Expr{Op: e.Op, Type: e.Type, Temporal: e.Temporal, Declared: e.Declared, Args: args})
+		}
+	}
+	return e
 }
 
 // inAsShown makes args[0] IN args[1:], all of which are constants.
