@@ -104,7 +104,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [KN49](kn49-usage-of-removed-nodes-and-dropped-datasets.md) | Usage loses a removed node's part, and counts dropped datasets | availability, wrong usage | partly fixed |
 | [KN53, KN74](kn53-kn74-failures-on-crowded-cores.md) | Tests that failed on crowded cores | flaky test | partly fixed |
 | [KN54, KN57, KN62](kn54-kn57-kn62-what-ci-leaves-out.md) | What CI and the checker leave out | gap in the tests | partly fixed |
-| [KN55, KN65](kn65-a-replay-started-again.md) | A takeover's replay started again | broken promise | fixed |
+| [KN55, KN65](kn65-a-replay-started-again.md) | A takeover's replay started again | broken promise | partly fixed |
 | [KN58](kn58-looser-tests.md) | The checker passed a false notice within 40 s of any fault | loose test | partly fixed |
 | [KN63](kn63-slices-passed-for-uncollected.md) | Saved slices passed for uncollected blobs | wrong measurement | fixed in the benchmark |
 | [KN67](kn67-partitions-unread-for-a-minute.md) | In one run against a mock broker, half of the partitions were unread after 60 s | hang | no bug found |
