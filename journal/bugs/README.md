@@ -12,7 +12,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [B2](b2-window-past-retention.md) | A window longer than the retention drew no warning | wrong answer | fixed |
 | [DIA1](dia1-a-repeat-in-a-later-dialect.md) | A repeat by positions was read in a later dialect | lost data | fixed |
 | [DIA2](dia2-members-of-an-event-as-json.md) | `to_jsonb(t)->'u'->>'id'` is NULL, with no warning | wrong answer | open |
-| [DIA3](dia3-difference-from-a-time-read-back.md) | `time - $1 > interval '0'` holds for the time that was just read | wrong answer | open |
+| [DIA3](dia3-difference-from-a-time-read-back.md) | `time - $1 > interval '0'` holds for the time that was just read | wrong answer | fixed |
 | [HLF1](hlf1-blocked-output-stopped-a-node.md) | One hung disk silenced alerts, and stalled the healthy hosts | hang | fixed |
 | [HLF2](hlf2-a-port-could-not-use-joined-hosts.md) | Without TLS, a host's port could not use hosts that joined later | broken promise | fixed |
 | [HLF3](hlf3-a-log-node-that-could-not-be-called.md) | A log node that could call out, but not be called, kept its shards down | hang | fixed |
