@@ -79,7 +79,7 @@ What behaves differently:
 
 The fault checker passed with the new seed 73519 (`--rate 1000 --shards 6 --watch-rate 2000 --ease 2 --also tails,replacements,backups`, all usual faults).
 
-**Only four of its eight planted bugs in views were shown to be caught.** They were run two or three at a time on four cores, under a load of 100 to 200, where they need a quiet machine. "A slice is taken to have the blocks that came after it" was **not caught**: only 7 answers came from slices. The random policy's test catches it in 4 s. The other two in slices had not ended after 18 minutes, and the one in late rows never began. The audit catches those three. c1638c7 was not run beside them, so it is not known whether the ranking leaves a starved node fewer slices to serve. All five runs that ended also had one to three violations of `fresh`. The one that was read was an answer that took over 5 s.
+**Only five of its eight planted bugs in views were shown to be caught.** Most were run two or three at a time on four cores, under a load of 100 to 200, where they need a quiet machine. "A slice is taken to have the blocks that came after it" was **not caught**: only 7 answers came from slices. The random policy's test catches it in 4 s. The other two in slices had not ended after 18 minutes, and why was not found. One of them, run alone, had not ended after about three. The audit catches both. c1638c7 was not run beside them, so it is not known whether the ranking leaves a starved node fewer slices to serve. The five runs that ended beside others also had one to three violations of `fresh`. The one that was read was an answer that took over 5 s.
 
 ## Cost
 
