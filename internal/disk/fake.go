@@ -342,7 +342,12 @@ func (f *fakeFile) WriteAt(p []byte, offset int64) (n int, err error) {
 }
 
 func (f *fakeFile) Reserve(size int64) error {
-	return f.do(OpReserve, func() error { return f.grow(size) })
+	return f.do(OpReserve, func() error {
+		if err := f.grow(size); err != nil {
+			return err
+		}
+		return f.fillHoles(0, int(size))
+	})
 }
 
 func (f *fakeFile) Truncate(size int64) error {

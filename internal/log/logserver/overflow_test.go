@@ -1,6 +1,7 @@
 package logserver
 
 import (
+	"errors"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -80,4 +81,24 @@ func TestTheLogOverflowsOnlyOnceEarlierReleasesRefuseItsFolder(t *testing.T) {
 	l.measureFreeSpace()
 	l.loseAllRoom()
 	l.appendOnce(1, nil)
+}
+
+// A sparse copy of the folder has holes for the free pages, so the size of the file does not show that it has its room.
+func TestASparseCopyOfTheReserveTakesItsRoomAgain(t *testing.T) {
+	t.Parallel()
+	copied := newLone(t, false, newTriagedChain).dir.Clone()
+	f, err := copied.Open(wal.ReserveName)
+	if err != nil {
+		t.Fatal(err)
+	}
+	size, err := f.Size()
+	if err := errors.Join(err, f.Punch(0, size), f.Close()); err != nil {
+		t.Fatal(err)
+	}
+	l := startLone(t, copied, Config{}, newTriagedChain)
+	if used := l.dir.Used(); used < size {
+		t.Fatalf("the folder takes %d bytes, though the node counts on a reserve of %d", used, size)
+	}
+	l.loseAllRoom()
+	l.remove()
 }

@@ -81,6 +81,8 @@ func (r *reserve) startOverflowing(free int64) error {
 		if err := f.Reserve(held); err != nil {
 			return errors.Join(err, f.Truncate(size))
 		}
+	} else {
+		_ = f.Reserve(size) // A copy of the folder may have holes for its free pages. Without room, the node starts all the same.
 	}
 	if r.file != nil {
 		r.file.Close()
