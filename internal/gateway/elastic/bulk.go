@@ -204,7 +204,7 @@ func (b *request) serveHeld(r *http.Request, sent []byte, encoding string) (_ *O
 		return nil, body, err
 	}
 	if len(body.Text) > sliceBytes || len(outcome.items) > sliceItems {
-		b.mostSlices = len(body.Text)/sliceBytes + len(outcome.items)/sliceItems + 1
+		b.mostSlices = mostSlices(len(body.Text), len(outcome.items))
 	}
 	b.maySlice = len(outcome.items) > 1 && b.mostSlices > 0 && b.canSlice()
 	err = b.save(r.Context(), outcome, batches)

@@ -215,6 +215,20 @@ func TestALargeRequestCountsOnceAfterTheKeyWindowOnANodeOfAnotherSize(t *testing
 	sendLargeTwice(t, sizedNode{requestBytes: ampleNodeBytes}, smallNodeBytes)
 }
 
+// MRK2: ten of these documents leave a slice a little short, so there is one slice more than the body's size suggests.
+func TestAnIndexThatIsOnlyInTheLastSliceCountsOnceOnALargerNode(t *testing.T) {
+	withNode(t, func(f *fleet, _ *ledger) {
+		pad := `{"pad":"` + strings.Repeat("x", 200<<10) + `"`
+		body := []byte(strings.Repeat(`{"index":{"_index":"other"}}`+"\n"+pad+`,"id":1}`+"\n", 100) +
+			strings.Replace(timedLines(0), `{"id"`, pad+`,"id"`, 1))
+		orPanic(f.post(sizedNode{requestBytes: smallNodeBytes}, body, ""))
+		f.wantOnce([]int{0})
+		f.serve(3 * time.Hour)
+		orPanic(f.post(sizedNode{requestBytes: ampleNodeBytes}, body, ""))
+		f.wantOnce([]int{0})
+	})
+}
+
 // The log has no room for claims, so only the receipts of version 3 are left.
 func TestARetryAfterTheUpgradeCountsOnceWithoutItsClaims(t *testing.T) {
 	simtime.Test(t, func(t *testing.T) {

@@ -12,6 +12,10 @@ import (
 // To change them would save some items of a resend twice, and others not at all.
 const sliceBytes, sliceItems = 2 << 20, 8192
 
+// mostSlices bounds the slices of a body. A slice that was cut for its size may be
+// short, but with the next item it has over sliceBytes, and so each byte counts at most twice.
+func mostSlices(bytes, items int) int { return 2*bytes/sliceBytes + items/sliceItems + 1 }
+
 // slicer cuts a body between its items as it is skimmed, and keeps the slices compressed.
 type slicer struct {
 	memory *intake.Reservation
