@@ -10,6 +10,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | --- | --- | --- | --- |
 | [B1](b1-whole-event-as-json.md) | `to_jsonb(t)` of a dataset was NULL | wrong answer | fixed |
 | [B2](b2-window-past-retention.md) | A window longer than the retention drew no warning | wrong answer | fixed |
+| [CUT1](cut1-a-shortened-segment-drops-damaged-copies.md) | A restart drops the damaged copies in a shortened segment | lost data | open |
 | [DIA1](dia1-a-repeat-in-a-later-dialect.md) | A repeat by positions was read in a later dialect | lost data | fixed |
 | [DIA2](dia2-members-of-an-event-as-json.md) | `to_jsonb(t)->'u'->>'id'` is NULL, with no warning | wrong answer | open |
 | [DIA3](dia3-difference-from-a-time-read-back.md) | `time - $1 > interval '0'` holds for the time that was just read | wrong answer | fixed |
@@ -26,11 +27,13 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [KN46](kn46-a-starved-node-waits-for-the-control-log.md) | A starved node holds requests back when the control log goes down | broken promise | a limit |
 | [LNG1](lng1-check-of-long-values.md) | A delete over long values was refused by its own check | refusal | fixed |
 | [MRK1](mrk1-slices-and-the-whole-have-other-marks.md) | A large `_bulk` without ids counted twice after the key window, on a node of another size | wrong answer | fixed |
+| [MRK2](mrk2-the-last-slices-were-not-sought.md) | Events that were only in a request's last slices counted twice | wrong answer | fixed |
 | [PAG17](pag17-a-misspelt-key-in-a-panel.md) | A misspelt key in a panel gave a wrong number | wrong answer | fixed |
 | [PAG18](pag18-old-figures-passed-for-new.md) | Old figures and states passed for present ones | wrong answer | fixed |
 | [PAG19](pag19-changes-took-unseen-versions.md) | The page replaced and deleted versions that it had not shown | loss | fixed |
 | [PRQ4](prq4-types-saved-as-raw-bytes.md) | Parquet and Arrow types were saved as raw bytes | wrong answer | fixed |
 | [PRQ5](prq5-valid-parquet-was-refused.md) | Valid Parquet files were refused | refusal | fixed |
+| [RSV1](rsv1-a-sparse-copy-had-no-reserve.md) | A sparse copy of a log node's folder had a reserve without room | hang | fixed |
 | [RUL1](rul1-a-rule-stayed-ok-on-expired-events.md) | A rule over 30 days stayed ok on 14 days of events | wrong answer | fixed |
 | [RUL2](rul2-templates-were-sent-unexpanded.md) | Templates were accepted, and sent with their braces | wrong answer | fixed |
 | [RUL3](rul3-an-alerts-text-misled.md) | An alert quoted the wrong column, and gave advice that did not apply | wrong answer | fixed |

@@ -114,3 +114,25 @@ The rest are as strict, or follow the new contract.
 That bug leaks only if the next tenant comes before the purge. In one run at c1638c7 it was caught, by one read. So the test depends on chance, and did before.
 The judge itself still works: a build that reuses one id and never purges it drew 188 violations of `tenants`.
 The guest should come back right after its drop, or while the retention nodes are down. The test was not run again, and CI does not run this bug.
+
+## Late changes
+
+Model-reviewed, by another model that wrote none of these changes. It read them, and ran only in-process tests: no real disk, upgrade or load. Its own two fixes were not reviewed.
+
+| Change | Verdict |
+| --- | --- |
+| Writing into the reserve | No loss was found. Both files are synced before a batch counts, and pages are zeroed durably before they or their segment's number are used again. The file appears only once c1638c7 refuses the folder. A sparse copy had a reserve without room: [RSV1](../bugs/rsv1-a-sparse-copy-had-no-reserve.md), fixed. |
+| Shortening segments | No intact record is cut before its copy is durable. But a restart drops the damaged copies that are left: [CUT1](../bugs/cut1-a-shortened-segment-drops-damaged-copies.md), **open**. |
+| Partial answers without the home shard | Nothing was found. Each shard that may have events is read or named, and no new message is sent. The fault checker has not been run against them. |
+| MRK1 | The fix missed a request's last slices, which doubled events: [MRK2](../bugs/mrk2-the-last-slices-were-not-sought.md), fixed. Its new section waits for version 4. |
+| Erased marks, and DIA1 | Nothing was found. Their records, sections and questions wait for version 4. |
+| KN15's `resolveAgain` | Nothing was found. It resolves only keys that the log can no longer use, and spares the open outage's. |
+
+| Rewritten test | Verdict |
+| --- | --- |
+| Views that pay, a sliding panel, and backup's claims and sources | As strict, with more cases or real records. The "large" view is idle for 2 minutes and not an hour, which follows the new policy. The first two now call the policy alone. |
+| Upkeep at the start of a minute | It tests the rule that replaced the meter. |
+| `TestAQueryIsWokenOnlyByWhatItWaitsFor` | **Looser.** Its case "a repair gets on" became a test of `SameRepairs` alone, so this test no longer sees whether a waiting query is woken by it. |
+| The two tests of the reserve at version 3 | The one that c1638c7 has is unchanged but for its version. At version 4, the tests in overflow_test.go give no room back at all. |
+| `flipBits` | As strict: the log's largest file is still always hit. |
+| The planted bug "a tenant takes over the id of one that was dropped" | It is c1638c7's bug, under the same faults. It was not run again, so it is **still not shown to be caught**. |
