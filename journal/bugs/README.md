@@ -10,7 +10,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | --- | --- | --- | --- |
 | [B1](b1-whole-event-as-json.md) | `to_jsonb(t)` of a dataset was NULL | wrong answer | fixed |
 | [B2](b2-window-past-retention.md) | A window longer than the retention drew no warning | wrong answer | fixed |
-| [CUT1](cut1-a-shortened-segment-drops-damaged-copies.md) | A restart drops the damaged copies in a shortened segment | lost data | open |
+| [CUT1](cut1-a-shortened-segment-drops-damaged-copies.md) | A restart drops the damaged copies in a shortened segment | lost data | fixed |
 | [DIA1](dia1-a-repeat-in-a-later-dialect.md) | A repeat by positions was read in a later dialect | lost data | fixed |
 | [DIA2](dia2-members-of-an-event-as-json.md) | `to_jsonb(t)->'u'->>'id'` is NULL, with no warning | wrong answer | open |
 | [DIA3](dia3-difference-from-a-time-read-back.md) | `time - $1 > interval '0'` holds for the time that was just read | wrong answer | fixed |

@@ -122,7 +122,7 @@ Model-reviewed, by another model that wrote none of these changes. It read them,
 | Change | Verdict |
 | --- | --- |
 | Writing into the reserve | No loss was found. Both files are synced before a batch counts, and pages are zeroed durably before they or their segment's number are used again. The file appears only once c1638c7 refuses the folder. A sparse copy had a reserve without room: [RSV1](../bugs/rsv1-a-sparse-copy-had-no-reserve.md), fixed. |
-| Shortening segments | No intact record is cut before its copy is durable. But a restart drops the damaged copies that are left: [CUT1](../bugs/cut1-a-shortened-segment-drops-damaged-copies.md), **open**. |
+| Shortening segments | No intact record is cut before its copy is durable. But a restart drops the damaged copies that are left: [CUT1](../bugs/cut1-a-shortened-segment-drops-damaged-copies.md), since fixed. |
 | Partial answers without the home shard | Nothing was found. Each shard that may have events is read or named, and no new message is sent. The fault checker has not been run against them. |
 | MRK1 | The fix missed a request's last slices, which doubled events: [MRK2](../bugs/mrk2-the-last-slices-were-not-sought.md), fixed. Its new section waits for version 4. |
 | Erased marks, and DIA1 | Nothing was found. Their records, sections and questions wait for version 4. |

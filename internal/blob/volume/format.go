@@ -120,10 +120,11 @@ func sealTable(id fileID, descriptions []byte) []byte {
 	return wire.AppendUint32(descriptions, checksum.CRC(id.seed(), descriptions))
 }
 
-func parseTable(b []byte, id fileID, segmentSize int64) ([]record, bool) {
+// parseTable also returns the size that the segment had when it was sealed.
+func parseTable(b []byte, id fileID) (_ []record, sealedSize int64, ok bool) {
 	end := len(b) - 4
 	if end < 0 || binary.LittleEndian.Uint32(b[end:]) != checksum.CRC(id.seed(), b[:end]) {
-		return nil, false
+		return nil, 0, false
 	}
 	var records []record
 	offset, r := int64(0), wire.NewReader(b[:end])
@@ -136,7 +137,7 @@ func parseTable(b []byte, id fileID, segmentSize int64) ([]record, bool) {
 		records = append(records, rec)
 		offset += recordBytes(rec.name, rec.at.size)
 	}
-	return records, r.Done() == nil && offset == segmentSize
+	return records, offset, r.Done() == nil
 }
 
 // A mark file lists a segment's dead records. An entry with offset 0, which no

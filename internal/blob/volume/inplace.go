@@ -118,7 +118,7 @@ func punchAround(f disk.File, from, end int64, keep []record) error {
 	return nil
 }
 
-// shorten cuts a segment's file at a size. Its table of contents then no longer fits, so a restart scans it.
+// shorten cuts a segment's file at a size. Its table of contents still describes the records that are left.
 // The segment takes the size only once that is durable, since the dead records beyond it then count as erased.
 func (v *Volume) shorten(seg *segment, f disk.File, size int64) error {
 	if size >= v.sizeOf(seg) {

@@ -180,8 +180,11 @@ func (v *Volume) loadSegment(id fileID) error {
 	if err != nil { // without its marks, the segment would bring deleted objects back
 		return err
 	}
-	records, ok := parseTable(table, id, seg.size)
-	if !ok {
+	records, sealedSize, ok := parseTable(table, id)
+	if ok && seg.size < sealedSize {
+		// The segment has been shortened. A scan would pass over its damaged records, whose intact chunks may be needed.
+		records, seg.unaccounted = slices.DeleteFunc(records, func(rec record) bool { return rec.end() > seg.size }), true
+	} else if !ok || seg.size > sealedSize {
 		// After a kill, the tail may be in the page cache and nowhere else.
 		content := make([]byte, seg.size)
 		if _, err := f.ReadAt(content, 0); err != nil {

@@ -376,7 +376,7 @@ func FuzzFiles(f *testing.F) {
 	f.Add(appendMark(nil, 1, extent{18, 0}))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		scan(b, 1)
-		parseTable(b, 1, 18)
+		parseTable(b, 1)
 		parseMarks(b, 1)
 	})
 }
