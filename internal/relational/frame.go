@@ -175,6 +175,10 @@ func (a *frameAggregate) at(w *partition, i int) value.Value {
 	if a.state != nil && forward && (now.start == was.start || a.slides()) {
 		a.feed(w, span{was.end, now.end}, 1)
 		a.feed(w, span{was.start, now.start}, -1)
+	} else if a.state != nil && !whole && a.removesAnyRow() {
+		for k := range spans {
+			a.move(w, a.spans[k], spans[k])
+		}
 	} else {
 		a.restart(w)
 		for _, s := range spans {
@@ -192,6 +196,31 @@ func (a *frameAggregate) slides() bool {
 		}
 	}
 	return true
+}
+
+// removesAnyRow reports whether rows can be taken out in any order, which a frame with EXCLUDE needs in order to slide.
+func (a *frameAggregate) removesAnyRow() bool {
+	for _, part := range a.state {
+		switch part.(type) {
+		case *counter, *summer:
+		default:
+			return false
+		}
+	}
+	return true
+}
+
+// move adds the rows that are only in now, and takes out those that are only in was.
+func (a *frameAggregate) move(w *partition, was, now span) {
+	feedWithout := func(s, other span, count int64) {
+		if other.len() == 0 {
+			other = span{s.end, s.end}
+		}
+		a.feed(w, span{s.start, min(s.end, other.start)}, count)
+		a.feed(w, span{max(s.start, other.end), s.end}, count)
+	}
+	feedWithout(now, was, 1)
+	feedWithout(was, now, -1)
 }
 
 func (a *frameAggregate) restart(w *partition) {
