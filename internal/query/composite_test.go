@@ -72,9 +72,11 @@ func TestAStatementStartsAgainIfItsHolderDies(t *testing.T) {
 	// If the first scan were hedged, the asked node would hold every shard, and the other's death would not matter.
 	c := newCluster(t, 2, 8, withoutHedging)
 	shards, _, _ := c.spread()
+	lastSaved := map[logtypes.Shard]logtypes.Position{}
 	everywhere := func() {
 		for missing := slices.Clone(shards); len(missing) > 0; {
 			r := c.send(events(10, 0))
+			lastSaved[r.shard] = r.position
 			missing = slices.DeleteFunc(missing, func(s logtypes.Shard) bool { return s == r.shard })
 		}
 	}
@@ -94,8 +96,14 @@ func TestAStatementStartsAgainIfItsHolderDies(t *testing.T) {
 	c.must(err)
 	all, err := c.nodes[asked].Query(t.Context(), tenant, Request{SQL: "SELECT 0, count(*), count(*) FROM d"})
 	c.must(err)
-	if fmt.Sprint(a.Rows, a.Positions) != fmt.Sprint(all.Rows, all.Positions) || c.restarts() == 0 {
+	if fmt.Sprint(a.Rows) != fmt.Sprint(all.Rows) || len(a.Positions) != len(all.Positions) || c.restarts() == 0 {
 		t.Errorf("after %v restarts got %v at %v, want %v at %v", c.restarts(), a.Rows, a.Positions, all.Rows, all.Positions)
+	}
+	// Readers append pins in the background, so the later answer's positions can be higher with no further event.
+	for s, later := range all.Positions {
+		if at := a.Positions[s]; lastSaved[s] == 0 || at < lastSaved[s] || at > later {
+			t.Errorf("shard %d was read at %d, want from its last batch at %d to %d", s, at, lastSaved[s], later)
+		}
 	}
 }
 

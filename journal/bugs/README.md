@@ -45,6 +45,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [U3](u3-objects-counted-as-null.md) | `count(error)` skipped the events whose `error` is an object | wrong answer | fixed |
 | [U4](u4-arrays-told-as-text.md) | `array_append(ARRAY[n], '7')` was described as `text[]` | wrong answer | fixed |
 | [U5](u5-a-resolve-was-given-up.md) | PagerDuty's resolves were given up after a day | wrong answer | fixed |
+| [CI14](ci14-two-chance-failures.md) | Two tests failed by chance under the race detector | test | fixed |
 
 ## Worked on since d33a325
 
