@@ -114,3 +114,20 @@ Not covered: panels are asked whole, so the bar on first buckets is held to the 
   node costs its callers 1.5 s whatever the system does.
 - **Recovery** is judged over windows, because one second holds too few requests for a p99. The first runs blamed faults for limits
   that were being missed anyway, so the verdict now says when that is so.
+
+### c1638c7 on `weeks`
+
+One run of each history on a 32-core AMD EPYC, shortened to 5, 5 and 4 minutes: `weeks --times N --duration D --rest-within 45s --checked 8 --cores 0-7 --gen-cores 8-31 --fill-cores 0-31 --binary OLD`. No checked answer was wrong.
+
+| | Bar | 1× | 4× | 16× |
+| --- | --: | --: | --: | --: |
+| Rows | | 126M | 504M | 2.02G |
+| A served panel's first showing, p99 in s | 2 | 3.05 | 6.3 | refused |
+| Its CPU-seconds | 0.3 | 1.56 | 7.21 | 30.6 |
+| An unserved dashboard, ns a row | 40 | 187 | 187 | 192 |
+| A lone delete, ns a row | 0.5 | 116 | 101 | 42.4 |
+| The refresh after it, p99 in s | 2 | 2.38 | 2.6 | refused |
+| Back after the kill, s | 10 | 39 | 88 | 118 |
+| Projected to 14 days, µs an event | 2 | 235 | 204 | 86 |
+
+The delete's cost at 16×, and so its projection, is probably too low: the wait of 45 s may have ended before the search did. Limits were missed before each kill too, so those times are not the kill's alone.
