@@ -52,7 +52,7 @@ var lanes = []lane{
 		about: "the tests in nested modules"},
 	{name: "coded-faults", cores: 12, steps: checkCodedFaults, needs: []program{shardlog},
 		about: "the checker, on coded blobs, with shippers, exports and backups"},
-	{name: "hosts", cores: 8, steps: checkHosts, needs: []program{shardlog},
+	{name: "hosts", cores: 16, steps: checkHosts, needs: []program{shardlog},
 		about: "the checker, on hosts with a hung disk or a blocked port, and on a join"},
 	{name: "planted", cores: 4, steps: plantBugs,
 		about: "the checker, on builds with bugs that it must catch"},
@@ -126,7 +126,7 @@ func checkHosts(s setting) []step {
 	if os.Geteuid() != 0 {
 		return []step{command("echo", "SKIPPED: it needs root")}
 	}
-	return []step{command("go", "run", checker, "hosts", "--rate", "300", "--watch-rate", "100", "--ease", "2", "--hold", "15s",
+	return []step{command("go", "run", checker, "hosts", "--rate", "1000", "--hold", "15s",
 		"--faults", "hung-disk,log-rpc-deaf,log-rpc-out,blob-rpc-out,join", "--binary", shardlog.path(s))}
 }
 
