@@ -125,15 +125,18 @@ func (d *driver) runNew(ctx context.Context) error {
 	if err := d.validate(); err != nil {
 		return err
 	}
+	began := time.Now()
 	if err := d.each(ctx, 128, d.create); err != nil {
 		return err
 	}
+	created := time.Now()
 	if err := d.prepareWeeks(ctx); err != nil {
 		return err
 	}
 	if err := d.fillHistory(ctx); err != nil {
 		return fmt.Errorf("filling in history: %w", err)
 	}
+	d.result.Phases = report.Phases{SetUp: created.Sub(began).Seconds(), Fill: time.Since(created).Seconds()}
 	return d.load(ctx)
 }
 

@@ -188,8 +188,23 @@ func (r *Result) calmUntil(from int) int {
 	return end
 }
 
-// judgeBackWithin finds the first second from which the limits hold, both over the
-// next 3 seconds and over the next 30 (or up to the next disturbance).
+// firstHeld finds the first second from which the limits hold, both over the next 3 seconds and over the next 30, or up to the end.
+func (r *Result) firstHeld(from, end int) (second int, ok bool) {
+	for s := from; s+3 <= end; s++ {
+		if r.waits(between(s, s+3)).hold() && r.waits(between(s, min(end, s+30))).hold() {
+			return s, true
+		}
+	}
+	return 0, false
+}
+
+// WarmAfter returns how many seconds after the start of the warm-up the limits first held.
+func (r *Result) WarmAfter() (seconds int, ok bool) {
+	s, ok := r.firstHeld(-r.Plan.Warmup, r.Plan.Duration)
+	return s + r.Plan.Warmup, ok
+}
+
+// judgeBackWithin looks for the limits to hold again before the next disturbance.
 func (r *Result) judgeBackWithin(d Disturbance, from, within int) Verdict {
 	end := r.calmUntil(from)
 	v := Verdict{Limit: fmt.Sprintf("%s back in %ds", d, within), Measured: "not back", Status: Missed}
@@ -199,11 +214,8 @@ func (r *Result) judgeBackWithin(d Disturbance, from, within int) Verdict {
 	if end-from < within+3 {
 		v.Status = Unknown
 	}
-	for s := from; s+3 <= end; s++ {
-		if r.waits(between(s, s+3)).hold() && r.waits(between(s, min(end, s+30))).hold() {
-			v.Measured, v.Status = fmt.Sprintf("%ds", s-from), heldIf(s-from <= within)
-			break
-		}
+	if s, ok := r.firstHeld(from, end); ok {
+		v.Measured, v.Status = fmt.Sprintf("%ds", s-from), heldIf(s-from <= within)
 	}
 	if v.Status == Missed {
 		v.Measured += fmt.Sprintf(" (alerts %s, panels %s)", r.classRecovery(waitLimits[0], from, end), r.classRecovery(waitLimits[2], from, end))

@@ -117,6 +117,8 @@ type Result struct {
 	Final       Level    `json:"final"`   // after the run
 	FinalRows   int64    `json:"final_rows"`
 	Checks      Checks   `json:"checks"`
+	// Phases is one generator's own, so merging leaves it out.
+	Phases Phases `json:"phases"`
 	// Weeks is set in a run that has tenants with long histories beside the others.
 	Weeks *Weeks `json:"weeks,omitempty"`
 	// PlannedBatches is how many the producers send in a second while nothing disturbs them.
@@ -134,6 +136,12 @@ type Result struct {
 	SentBatches  int64              `json:"sent_batches"`
 	SentEvents   int64              `json:"sent_events"`
 	SentBytes    int64              `json:"sent_bytes"`
+}
+
+// Phases has the seconds that a generator took for each step before the load.
+type Phases struct {
+	SetUp float64 `json:"set_up"` // creating its tenants
+	Fill  float64 `json:"fill"`   // sending their history
 }
 
 // A Second holds the requests that were due in it.
