@@ -65,6 +65,7 @@ func (c *Catalog) removeBlocks(d *Dataset, drop func(*Block) bool) (removed []*B
 	})
 	c.reportRemoved(d, removed)
 	c.releaseDerived(d, removed)
+	c.dropSummariesOf(d, removed)
 	return removed
 }
 
@@ -76,7 +77,7 @@ func (c *Catalog) releaseDerived(d *Dataset, removed []*Block) {
 
 // removeListed is removeBlocks for those of some ascending IDs that are live. It looks at
 // few of the other blocks, each of which would be a miss in the processor's cache.
-func (c *Catalog) removeListed(d *Dataset, ids []BlockID) {
+func (c *Catalog) removeListed(d *Dataset, ids []BlockID) []*Block {
 	kept, removed, rest := make([]*Block, 0, len(d.Blocks)), make([]*Block, 0, len(ids)), d.Blocks
 	for _, id := range ids {
 		at, live := 0, len(rest) > 0 && rest[0].ID == id // Inputs are mostly neighbours.
@@ -91,6 +92,7 @@ func (c *Catalog) removeListed(d *Dataset, ids []BlockID) {
 	}
 	d.Blocks = append(kept, rest...)
 	c.releaseDerived(d, removed)
+	return removed
 }
 
 // removeHidden takes out the blocks that a record has left without a visible row. No
@@ -103,7 +105,7 @@ func (c *Catalog) removeHidden(d *Dataset, hides func(*Block) bool) {
 		}
 		slices.SortFunc(d.hidden, func(a, b hiddenBlock) int { return cmp.Compare(a.id, b.id) })
 	}
-	d.tidy(c.Position)
+	c.tidy(d)
 }
 
 // A compaction can commit past deletes above its stamp, because they hide the
@@ -138,17 +140,18 @@ func (r *Compaction) apply(c *Catalog) Verdict {
 	case d.forgotten > r.Stamp:
 		v.Outcome = DeleteForgotten
 	default:
-		c.removeListed(d, r.Inputs)
+		inputs := c.removeListed(d, r.Inputs)
 		for _, u := range r.Outputs {
 			c.addBlock(d, u, r.Stamp)
 			output := d.Blocks[len(d.Blocks)-1]
 			output.Vintage, output.History = vintage, history
 		}
+		c.relistSummaries(d, r, inputs, d.Blocks[len(d.Blocks)-len(r.Outputs):])
 		if slices.ContainsFunc(d.Blocks[len(d.Blocks)-len(r.Outputs):], d.WhollyHidden) {
 			firstOutput := d.Blocks[len(d.Blocks)-len(r.Outputs)].ID
 			c.removeHidden(d, func(b *Block) bool { return b.ID >= firstOutput && d.WhollyHidden(b) })
 		}
-		d.tidy(c.Position)
+		c.tidy(d)
 		c.commit(r.Dataset, d)
 	}
 	return v
@@ -171,7 +174,7 @@ func (r *Restamp) apply(c *Catalog) Verdict {
 		return void(Stale)
 	}
 	d.Blocks = blocks
-	d.tidy(c.Position)
+	c.tidy(d)
 	return c.commit(r.Dataset, d)
 }
 

@@ -15,7 +15,7 @@ import (
 // matters: a record either came before the removal had returned, or its blobs were aimed by a list
 // that lacks the removed node.
 //
-// Deletion vectors and slices are exempt. A reader that finds none works them out from the blocks.
+// Deletion vectors, slices and summaries are exempt. A reader that finds none works them out from the blocks.
 
 // RequireList voids, from here on, the Data, Compaction and Checkpoint records whose
 // ListVersion is below Version. The requirement never falls.

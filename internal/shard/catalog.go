@@ -168,6 +168,9 @@ func (c *Catalog) unnamed(blobs []BlobID, before Era) []BlobID {
 		for _, s := range d.Slices {
 			delete(suspects, s.Blob)
 		}
+		for _, s := range d.Summaries {
+			s.EachBlob(func(b BlobID) { acquit(&b) })
+		}
 	}
 	for i := range c.Garbage {
 		acquit(&c.Garbage[i].Blob)

@@ -190,6 +190,10 @@ type Dataset struct {
 	Deletes []Predicate // by Position
 	Retired []Retired   // by Position
 	Slices  []*Slice    // in the order that they were saved
+	// Summaries are by set, and then as SummariesOf gives them. SummarySets are by ID.
+	Summaries   []*Summary
+	SummarySets []*SummarySet
+	wishes      *[]Wish // or nil
 	// Hastened is the position up to which deletes are to be erased without waiting.
 	Hastened logtypes.Position
 	// Announcement is a delete that is expected soon, or nil. It hides nothing.
@@ -258,12 +262,7 @@ func (d *Dataset) Stragglers(within Interval) (blocks []*Block) {
 }
 
 // Rows counts the rows of the live blocks, hidden ones too.
-func (d *Dataset) Rows() (rows uint64) {
-	for _, b := range d.Blocks {
-		rows += uint64(b.Rows)
-	}
-	return rows
-}
+func (d *Dataset) Rows() uint64 { return rowsOf(d.Blocks) }
 
 // Block returns a live block, or nil.
 func (d *Dataset) Block(id BlockID) *Block {

@@ -79,6 +79,7 @@ func (r *Delete) apply(c *Catalog) Verdict {
 	if r.Before != 0 { // readers correct a slice by a delete's condition alone
 		c.dropSlices(d, func(*Slice) bool { return true })
 	}
+	c.correctSummariesFor(d, &p)
 	c.removeHidden(d, func(b *Block) bool { return p.Covers.covers(&b.Upload) })
 	if r.ForgetFields && len(d.Blocks) == 0 {
 		d.forgetFields()

@@ -119,6 +119,9 @@ func (c *Catalog) setExpiry(d *Dataset, e Expiry) {
 	case e != old:
 		c.report(Effect{Kind: RowsExpired})
 	}
+	if e != d.Expiry {
+		c.dropSummaries(d, func(s *Summary) bool { return s.Times.From < max(e.Before, d.Expiry.Before) })
+	}
 	d.Expiry = e
 }
 

@@ -39,7 +39,9 @@ func (r *ForgetFields) apply(c *Catalog) Verdict {
 		d.doubtedFields = without(r.Names, func(name string) bool { return d.FieldTypes(name)&^Unlisted == 0 })
 		d.fieldsSince = c.Position
 	default:
-		d.Fields = without(d.Fields, func(f Field) bool { return contains(r.Names, f.Name) && contains(d.doubtedFields, f.Name) })
+		forgotten := without(r.Names, func(name string) bool { return !contains(d.doubtedFields, name) })
+		d.Fields = without(d.Fields, func(f Field) bool { return contains(forgotten, f.Name) })
+		c.forgetSummarized(d, forgotten)
 		d.nameBytes, d.doubtedFields = nameBytes(d.Fields), nil
 		c.noteTextDropped()
 	}

@@ -188,6 +188,9 @@ package shard
 //     the shard, laid out in `rollback_tables.go`; one dataset's; those whose keys the home recalls.
 //   - 205, in snapshot; key table, from version 3: The service of calls' keys; of a dataset's. It is laid out as 90,
 //     lacks the time that Stall records took, and ends with the stamp until which the last of those is recent.
+//   - 211, 212 and 213, in dataset, from version 4: Its summaries, laid out in `summaries.go`; their sets; and its wishes, both
+//     laid out in `summary_sets.go`. The records 112 to 116 write them. A summary's blob is laid out in package summary,
+//     and each of its removals is a blob that holds one block.
 //   - 237, in key table, from version 3: The home's claims, laid out in `claims_table.go`. An event is named by the first
 //     16 bytes of a SHA-256 of its id, its time and a hash of its values: see `internal/ingest/identity.go`. A claim
 //     has its position, and the time that its events without one were given.

@@ -68,6 +68,7 @@ func (d *Dataset) sections() []codec.Section {
 		d.doubtedFieldsSection(), d.vintageSection(), d.historySection(), d.originSection(),
 		codec.Optional(tagEmptiedBy, d.emptiedBy != 0, func(c *codec.Codec) { codec.Number(c, &d.emptiedBy) }),
 	)
+	all = append(all, d.summarySections()...)
 	return codec.ByTag(append(append(all, d.vectorSections()...), d.sliceSection(), d.sources.section(), incarnationsSection(&d.sources.byKey), d.sources.ends.section(), patchworksSection(&d.sources.byKey), sharpSection(&d.sources.byKey)))
 }
 

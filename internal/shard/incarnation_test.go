@@ -129,7 +129,7 @@ func (l lives) shown() string {
 	l.machines[0].rules.Answer(silences)
 	rule := l.read()
 	rule.Rule.Touched = 0
-	text, err := json.Marshal([]any{d.Settings, d.Route, d.Exists, d.Blocks, d.Deletes, d.ExpiredIn(d.Blocks[0]), d.Slices, d.Fields, d.sources.byKey, rule.Rule, rule.Changes, dashboards, silences})
+	text, err := json.Marshal([]any{d.Settings, d.Route, d.Exists, d.Blocks, d.Deletes, d.ExpiredIn(d.Blocks[0]), d.Slices, d.Summaries, d.SummarySets, d.Wishes(), d.Fields, d.sources.byKey, rule.Rule, rule.Changes, dashboards, silences})
 	if err != nil {
 		l.t.Fatal(err)
 	}
@@ -154,6 +154,10 @@ func (l lives) heldRecords(adopt Adopt) map[string][]any {
 		&Announce{Dataset: id, Where: "true"},
 		&Searched{Dataset: id, Through: l.last, Blocks: []SearchedBlock{{ID: blocks[0]}}},
 		&SaveSlice{Dataset: id, Slice: Slice{Blob: l.upload(201, 0, 0).Blob, Position: l.last, Times: Interval{0, 1}, Blocks: blocks, Width: 1, Results: []SavedResult{{}}}},
+		&AddSummarySet{Dataset: id, Seen: l.last, Set: SummarySet{Spec: "late"}}, &WishTable{Dataset: id, Wish: Wish{Spec: "late"}},
+		&SaveSummary{Dataset: id, Summary: Summary{Set: l.last, Blob: l.upload(202, 0, 0).Blob, Through: l.last, Times: Always, Blocks: blocks}},
+		&CorrectSummaries{Dataset: id, Through: l.last, Summaries: []CorrectedSummary{{Blob: l.upload(202, 0, 0).Blob}}},
+		&DropSummaries{Dataset: id, Sets: []logtypes.Position{l.last}},
 		&AbortKey{Dataset: id, Key: Key{2}, Date: l.date(), KeyWindow: window},
 		&Claim{Dataset: id, Batches: []BatchClaim{{Events: []EventID{{1}}}}, KeyWindow: window}, &Abandon{d.Blocks[0].Blob},
 		&ForgetFields{Dataset: id, Names: []string{"user"}}, &ForgetFields{id, []string{"user"}, d.fieldsSince},

@@ -70,6 +70,9 @@ func (c *Catalog) brokenInvariant() string {
 				return "no blob that a live block needs is garbage"
 			}
 		}
+		if broken := d.brokenSummaryInvariant(garbage); broken != "" {
+			return broken
+		}
 	}
 	return ""
 }

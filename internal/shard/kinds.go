@@ -73,6 +73,12 @@ var kinds = [256]kindInfo{
 
 	101: record[NoteFinalized](logtypes.Reclaims),
 
+	112: record[SaveSummary](logtypes.Adds),
+	113: record[CorrectSummaries](logtypes.Adds),
+	114: record[DropSummaries](logtypes.Removes),
+	115: record[AddSummarySet](logtypes.Adds),
+	116: record[WishTable](logtypes.Adds),
+
 	52: record[rules.ForgetEnds](logtypes.Removes),
 	53: record[ForgetFields](logtypes.Reclaims),
 	70: record[rules.PutSilence](logtypes.Adds),

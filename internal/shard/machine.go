@@ -105,6 +105,14 @@ func uploadOf(record Record) (name BlobID, ok bool) {
 		return r.Blob, true
 	case *SaveSlice:
 		return r.Slice.Blob, true
+	case *SaveSummary:
+		name = r.Summary.Blob
+		r.Summary.EachBlob(func(b BlobID) { name = slices.MinFunc([]BlobID{name, b}, compareBlobs) })
+		return name, true
+	case *CorrectSummaries:
+		if blobs := r.Blobs(); len(blobs) > 0 {
+			return slices.MinFunc(blobs, compareBlobs), true
+		}
 	case *Searched:
 		return r.Blob, r.Blob != BlobID{}
 	case *Compaction:
@@ -168,6 +176,14 @@ func (m *Machine) judge(record Record) Verdict {
 		}
 	case *SaveSlice:
 		if m.wasLost(r.Slice.Position) {
+			return void(Stale)
+		}
+	case *SaveSummary:
+		if m.wasLost(r.Summary.Through) {
+			return void(Stale)
+		}
+	case *CorrectSummaries:
+		if m.wasLost(r.Through) {
 			return void(Stale)
 		}
 	case *Expire:

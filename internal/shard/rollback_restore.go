@@ -91,6 +91,7 @@ func (m *Machine) StartHistory(start logtypes.Position, r Restoration) {
 	c.textDropped, c.textBound = 0, 0
 	for _, d := range c.datasets {
 		d.hidden, d.Slices = nil, nil // Retired stays, since an erasure also forgets the names of fields
+		d.forgetSummaries()
 		for i, b := range d.Blocks {
 			bare := *b
 			bare.Vector = nil // compactors search again

@@ -172,6 +172,7 @@ func (m *Machine) adopt(id DatasetID, later *Catalog, hasKeys bool) {
 	live := d.blobs()
 	c.Garbage = without(c.Garbage, func(g Garbage) bool { return live[g.Blob] })
 	d.hidden, d.Slices, d.zones = nil, nil, nil
+	d.forgetSummaries()
 	d.Listed = d.Listed || old.Listed
 	for _, b := range d.Blocks {
 		c.lastBlock++

@@ -99,6 +99,10 @@ const (
 
 	tagStalled codec.Tag = 205
 
+	tagSummaries   codec.Tag = 211
+	tagSummarySets codec.Tag = 212
+	tagWishes      codec.Tag = 213
+
 	tagClaims        codec.Tag = 237
 	tagThinnedClaims codec.Tag = 238
 

@@ -103,12 +103,19 @@ func (d *Dataset) takeAnnouncement(r *Delete) logtypes.Position {
 }
 
 func (c *Catalog) dropOldAnnouncements() {
+	var ids []DatasetID
 	for id, d := range c.datasets {
 		if d.Announcement != nil && c.Time >= d.Announcement.Time.Add(AnnouncementLasts) {
-			d.Announcement = nil
-			c.commit(id, d)
-			c.noteTextDropped()
+			ids = append(ids, id)
 		}
+	}
+	slices.SortFunc(ids, DatasetID.compare) // The order of the garbage is part of the state.
+	for _, id := range ids {
+		d := c.datasets[id]
+		d.Announcement = nil
+		c.dropCorrectionsAhead(d)
+		c.commit(id, d)
+		c.noteTextDropped()
 	}
 }
 
@@ -257,7 +264,7 @@ func (v *Vector) code(c *codec.Codec) {
 type AskSearch struct {
 	Dataset DatasetID
 
-	// Left counts the rows of the blocks that await it.
+	// Left counts the rows of the blocks that await it, and one for each summary that does.
 	Left uint64
 }
 
@@ -269,6 +276,11 @@ func (q *AskSearch) answer(m *Machine) {
 	for _, b := range d.Blocks {
 		if d.AwaitsSearch(b) {
 			q.Left += uint64(b.Rows)
+		}
+	}
+	for _, s := range d.Summaries {
+		if d.AwaitsCorrection(s) {
+			q.Left++
 		}
 	}
 }
