@@ -14,34 +14,60 @@ const (
 	maxDFASteps, entriesPerStep = 512, 128
 )
 
-// Accelerate returns a test that agrees with match, which applies a pattern of so many steps. It looks for the
-// pattern's literals first, and goes over to a DFA once there has been text enough to pay for it. It is safe for concurrent use.
-// The sieve has the best of those literals.
-func Accelerate(pattern *syntax.Regexp, steps int, match func(string) bool) (test func(string) bool, sieve substring.Sieve) {
-	choices := choicesOf(pattern)
-	if len(choices) > 0 {
-		sieve = substring.Sieve{Literals: choices[0], Folds: true}
+// A Matcher applies a pattern, and agrees with the slower ways that it is given. It looks for the pattern's literals
+// first, and goes over to a DFA once there has been text enough to pay for it. It is safe for concurrent use.
+type Matcher struct {
+	pattern   *syntax.Regexp
+	steps     int
+	choices   []choice
+	built     atomic.Pointer[dfa]
+	bytesLeft atomic.Int64 // before the DFA is built
+}
+
+// NewMatcher returns the matcher of a pattern of so many steps.
+func NewMatcher(pattern *syntax.Regexp, steps int) *Matcher {
+	m := &Matcher{pattern: pattern, steps: steps, choices: choicesOf(pattern)}
+	if steps <= maxDFASteps {
+		m.bytesLeft.Store(bytesBeforeDFA)
 	}
-	if steps > maxDFASteps {
-		return func(text string) bool { return !rulesOut(choices, text) && match(text) }, sieve
+	return m
+}
+
+// Sieve has the best of the pattern's literals.
+func (m *Matcher) Sieve() substring.Sieve {
+	if len(m.choices) == 0 {
+		return substring.Sieve{}
 	}
-	var built atomic.Pointer[dfa]
-	var bytesLeft atomic.Int64
-	bytesLeft.Store(bytesBeforeDFA)
-	return func(text string) bool {
-		if rulesOut(choices, text) {
-			return false
-		}
-		if d := built.Load(); d != nil {
-			return d.match(text)
-		}
-		if bytes := int64(len(text)) + 1; bytesLeft.Load() > 0 {
-			if left := bytesLeft.Add(-bytes); left <= 0 && left+bytes > 0 {
-				if nfa := Compile(pattern); nfa != nil {
-					built.Store(determinize(nfa, entriesPerStep*steps))
-				}
+	return substring.Sieve{Literals: m.choices[0], Folds: true}
+}
+
+// Match reports whether the pattern matches anywhere in text. While there is no DFA, slow decides that.
+func (m *Matcher) Match(text string, slow func(string) bool) bool {
+	if rulesOut(m.choices, text) {
+		return false
+	}
+	if d := m.dfaFor(text); d != nil {
+		return d.match(text)
+	}
+	return slow(text)
+}
+
+// MatchWhile is Match for a long text. The DFA calls proceed as NFA.MatchWhile does.
+func (m *Matcher) MatchWhile(text string, proceed func(bytes int) bool, slow func(string) bool) bool {
+	if d := m.dfaFor(text); d != nil {
+		return d.matchWhile(text, proceed)
+	}
+	return slow(text)
+}
+
+// dfaFor counts a text toward the building of the DFA, and returns the DFA if there is one.
+func (m *Matcher) dfaFor(text string) *dfa {
+	if bytes := int64(len(text)) + 1; m.bytesLeft.Load() > 0 {
+		if left := m.bytesLeft.Add(-bytes); left <= 0 && left+bytes > 0 {
+			if nfa := Compile(m.pattern); nfa != nil {
+				m.built.Store(determinize(nfa, entriesPerStep*m.steps))
 			}
 		}
-		return match(text)
-	}, sieve
+	}
+	return m.built.Load()
 }

@@ -89,14 +89,32 @@ func TestOnlyTheFirstTextsAreLeftToRegexp(t *testing.T) {
 	const pattern = `^(up|down) .*\d{4}\b`
 	tree, _ := syntax.Parse(pattern, syntax.Perl)
 	slow, reference := 0, regexp.MustCompile(pattern)
-	match, _ := Accelerate(tree, 20, func(s string) bool { slow += len(s); return reference.MatchString(s) })
+	matcher, byRegexp := NewMatcher(tree, 20), func(s string) bool { slow += len(s); return reference.MatchString(s) }
 	for i := range 20_000 {
-		if text := fmt.Sprint("down for ", i, " ms"); match(text) != (i >= 1000) {
+		if text := fmt.Sprint("down for ", i, " ms"); matcher.Match(text, byRegexp) != (i >= 1000) {
 			t.Fatalf("wrong for %q", text)
 		}
 	}
 	if slow > 2*bytesBeforeDFA {
 		t.Errorf("Go's regexp read %d bytes", slow)
+	}
+}
+
+func TestALongTextMeetsTheDFAInStretches(t *testing.T) {
+	// Characters of two and three bytes lie across the ends of stretches.
+	long := strings.Repeat("xé€", bytesBeforeDFA)
+	for pattern, want := range map[string]bool{`€$`: true, `é$`: false, `^(xé€)*$`: true, `€x€`: false} {
+		tree, _ := syntax.Parse(pattern, syntax.Perl)
+		matcher, read := NewMatcher(tree, 20), 0
+		byRegexp := func(string) bool { t.Fatalf("%s was left to Go's regexp", pattern); return false }
+		if got := matcher.MatchWhile(long, func(bytes int) bool { read += bytes; return true }, byRegexp); got != want || read != len(long) {
+			t.Errorf("%s gave %t after %d bytes of %d", pattern, got, read, len(long))
+		}
+		read = 0
+		matcher.MatchWhile(long, func(bytes int) bool { read += bytes; return false }, byRegexp)
+		if read > 2*stretch {
+			t.Errorf("%s read %d bytes though it was told to stop", pattern, read)
+		}
 	}
 }
 

@@ -24,9 +24,28 @@ const (
 )
 
 func (d *dfa) match(text string) bool {
-	state, next := uint(d.start), d.next
+	state, _ := d.read(uint(d.start), text, 0, len(text))
+	return d.matchesAtEnd(state)
+}
+
+// matchWhile is to match what NFA.MatchWhile is to NFA.Match.
+func (d *dfa) matchWhile(text string, proceed func(bytes int) bool) bool {
+	state := uint(d.start)
 	for at := 0; at < len(text) && state >= firstState; {
-		if c := text[at]; c < utf8.RuneSelf {
+		from := at
+		state, at = d.read(state, text, at, min(at+stretch, len(text)))
+		if !proceed(at - from) {
+			return false
+		}
+	}
+	return d.matchesAtEnd(state)
+}
+
+// read follows the characters that begin from at and before end. It returns the state and the place that it reached.
+func (d *dfa) read(state uint, text string, at, end int) (uint, int) {
+	next, part := d.next, text[:end]
+	for at < len(part) && state >= firstState {
+		if c := part[at]; c < utf8.RuneSelf {
 			state = uint(next[state+uint(d.ascii[c])])
 			at++
 			continue
@@ -34,7 +53,11 @@ func (d *dfa) match(text string) bool {
 		r, size := utf8.DecodeRuneInString(text[at:])
 		state, at = uint(next[state+uint(d.alphabet.classOf(r))]), at+size
 	}
-	return state == matched || state != failed && next[state+uint(d.width)-1] == matched
+	return state, at
+}
+
+func (d *dfa) matchesAtEnd(state uint) bool {
+	return state == matched || state != failed && d.next[state+uint(d.width)-1] == matched
 }
 
 // determinize is the subset construction. It returns nil if the table would have over so many entries, or 65,535.

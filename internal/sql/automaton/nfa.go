@@ -58,10 +58,12 @@ func (n *NFA) Cost() int { return n.cost }
 // Match reports whether the pattern matches anywhere in text.
 func (n *NFA) Match(text string) bool { return n.MatchWhile(text, nil) }
 
+// stretch is about how many bytes are read between two calls of a proceed function.
+const stretch = 1024
+
 // MatchWhile is Match that tells proceed, if set, of each stretch of text that it has
 // read. If proceed returns false it gives up, and the result means nothing.
 func (n *NFA) MatchWhile(text string, proceed func(bytes int) bool) bool {
-	const stretch = 1024
 	told := 0
 	words := len(n.accepts[0])
 	var short [8]uint64

@@ -6,7 +6,6 @@ import (
 	"regexp"
 	"strings"
 
-	"github.com/lanternwatch/shardlog/internal/base/substring"
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/sql"
 	"github.com/lanternwatch/shardlog/internal/sql/automaton"
@@ -99,28 +98,29 @@ func (b *builder) matches(s, pattern *sql.Expr, flags string) *sql.Expr {
 		if err != nil {
 			return functions.CompiledPattern{}, err
 		}
-		quicker := func(match func(string) bool) (func(string) bool, substring.Sieve) {
-			if !constant {
-				return match, substring.Sieve{} // It meets only one text.
-			}
-			return automaton.Accelerate(tree, steps, match)
-		}
 		var nfa *automaton.NFA
 		if mayUseNFA && (exact || steps > functions.FewSteps) {
 			nfa = automaton.Compile(tree)
 		}
-		if nfa == nil || nfa.Cost() > steps*sql.RegexpStepCost {
-			match, sieve := quicker(re.MatchString)
-			compiled := functions.ByRegexp(steps, functions.MatchedBy(match))
-			compiled.Match, compiled.Sieve = match, sieve
-			compiled.Long = func(s string, m *sql.Meter) bool { return re.MatchReader(m.Runes(s, compiled.Cost)) }
-			return compiled, nil
+		compiled := functions.ByRegexp(steps, nil)
+		compiled.Match = re.MatchString
+		compiled.Long = func(s string, m *sql.Meter) bool { return re.MatchReader(m.Runes(s, compiled.Cost)) }
+		spending := func(m *sql.Meter) func(bytes int) bool {
+			return func(bytes int) bool { return m.Spend(bytes * compiled.Cost) }
 		}
-		match, sieve := quicker(nfa.Match)
-		long := func(s string, m *sql.Meter) bool {
-			return nfa.MatchWhile(s, func(bytes int) bool { return m.Spend(bytes * nfa.Cost()) })
+		if nfa != nil && nfa.Cost() <= compiled.Cost {
+			compiled.Match, compiled.Work, compiled.Cost = nfa.Match, nfa.Cost()/sql.RegexpStepCost+1, nfa.Cost()
+			compiled.Long = func(s string, m *sql.Meter) bool { return nfa.MatchWhile(s, spending(m)) }
 		}
-		return functions.CompiledPattern{Eval: functions.MatchedBy(match), Match: match, Sieve: sieve, Long: long, Steps: steps, Work: nfa.Cost()/sql.RegexpStepCost + 1, Cost: nfa.Cost()}, nil
+		if constant { // Any other pattern meets only one text.
+			matcher, slow, slowLong := automaton.NewMatcher(tree, steps), compiled.Match, compiled.Long
+			compiled.Match, compiled.Sieve = func(s string) bool { return matcher.Match(s, slow) }, matcher.Sieve()
+			compiled.Long = func(s string, m *sql.Meter) bool {
+				return matcher.MatchWhile(s, spending(m), func(s string) bool { return slowLong(s, m) })
+			}
+		}
+		compiled.Eval = functions.MatchedBy(compiled.Match)
+		return compiled, nil
 	}, s, pattern)
 }
 
