@@ -26,6 +26,8 @@ That is the likely cause. With the six cores mostly to itself it passed five tim
 
 ## The order of the lanes
 
+[CI15](ci15-a-crowded-lane.md) has a later order.
+
 A lane starts when the one before it has started and its own cores are free. A model of that, given these times, ends the earlier order at 1,623 s, where CI took 27.5 minutes with its builds.
 The present order is the best that a search found, with each time varied by up to 12%. With the two new lanes it ends at 1,452 s, and no order can beat 1,381 s. That is calculated, not measured.
 

@@ -20,42 +20,42 @@ type lane struct {
 }
 
 // lanes start in this order, as cores come free. On 32 cores the first four start at once.
-// The order packs them by their usual times, which are in journal/bugs/kn54-kn57-kn62-what-ci-leaves-out.md.
+// The order packs them by their usual times, which are in journal/bugs/ci15-a-crowded-lane.md.
 //
 // The checker's promise of fresh answers is for nodes that have the cores they need, so it has lanes to itself.
 // Under the race detector its load needs five or six cores, and has twice that for a slow machine. So have "faults" and
 // "features", which need four, and "coded-faults", which needs six.
 var lanes = []lane{
-	{name: "race-cluster", cores: 9, steps: raceClusters, needs: []program{shardlogRace, versitygw},
-		about: "the packages under test/, with the race detector"},
 	{name: "test", cores: 6, steps: testAll, needs: []program{shardlog, versitygw},
 		about: "go test ./..."},
 	{name: "race", cores: 8, steps: raceOthers,
 		about: "the other packages, with the race detector"},
-	{name: "faults", cores: 8, steps: checkFaults, needs: []program{shardlog},
-		about: "the checker, under every kind of fault"},
-	{name: "race-query", cores: 5, steps: raceQuery,
-		about: "internal/query, with the race detector"},
+	{name: "race-cluster", cores: 13, steps: raceClusters, needs: []program{shardlogRace, versitygw},
+		about: "the packages under test/, with the race detector"},
 	{name: "sim", cores: 4, steps: simulate,
 		about: "the log's simulator on more seeds, and its planted bugs"},
-	{name: "features", cores: 8, steps: checkFeatures, needs: []program{shardlog},
-		about: "the checker, on search, tails, sources and the like, with the default timers"},
-	{name: "coding", cores: 4, steps: checkCoding,
-		about: "coded blobs under a random operator"},
 	{name: "lint", cores: 2, steps: lint, needs: []program{staticcheck},
 		about: "gofmt, vet, staticcheck, shellcheck, and the page's types, format and built files"},
+	{name: "race-query", cores: 5, steps: raceQuery,
+		about: "internal/query, with the race detector"},
+	{name: "faults", cores: 8, steps: checkFaults, needs: []program{shardlog},
+		about: "the checker, under every kind of fault"},
 	{name: "checker", cores: 6, steps: testChecker, needs: []program{shardlog, versitygw},
 		about: "the checker's short runs"},
 	{name: "race-checker", cores: 12, steps: raceChecker, needs: []program{shardlogRace, versitygw},
 		about: "the checker's short runs, with the race detector"},
-	{name: "modules", cores: 4, steps: testModules, needs: []program{shardlog, versitygw},
-		about: "the tests in nested modules"},
 	{name: "coded-faults", cores: 12, steps: checkCodedFaults, needs: []program{shardlog},
 		about: "the checker, on coded blobs, with shippers, exports and backups"},
-	{name: "hosts", cores: 16, steps: checkHosts, needs: []program{shardlog},
-		about: "the checker, on hosts with a hung disk or a blocked port, and on a join"},
+	{name: "modules", cores: 4, steps: testModules, needs: []program{shardlog, versitygw},
+		about: "the tests in nested modules"},
+	{name: "features", cores: 8, steps: checkFeatures, needs: []program{shardlog},
+		about: "the checker, on search, tails, sources and the like, with the default timers"},
 	{name: "planted", cores: 4, steps: plantBugs,
 		about: "the checker, on builds with bugs that it must catch"},
+	{name: "hosts", cores: 16, steps: checkHosts, needs: []program{shardlog},
+		about: "the checker, on hosts with a hung disk or a blocked port, and on a join"},
+	{name: "coding", cores: 4, steps: checkCoding,
+		about: "coded blobs under a random operator"},
 }
 
 // A program is built once, into the scratch folder, before the lanes start.
@@ -142,11 +142,11 @@ func raceChecker(s setting) []step {
 	return []step{s.goTest(len(s.cores), "-race", checker).with(shardlogRace.forHarness(s))}
 }
 
-// Each package's tests use every core, and many wait for a cluster to do something
-// in time. With go test's default of one package for each core, they starve each other.
+// Each test starts a cluster, and many wait for it to do something in time. By default go test would run
+// as many packages as there are cores, and as many tests of each, so the clusters would starve each other.
 func raceClusters(s setting) []step {
 	clusters, _ := racePackages(s.tree)
-	return []step{s.goTest(len(s.cores)/3, append([]string{"-race"}, clusters...)...).with(shardlogRace.forHarness(s))}
+	return []step{s.goTest(len(s.cores)/4, append([]string{"-race", "-parallel=7"}, clusters...)...).with(shardlogRace.forHarness(s))}
 }
 
 func raceQuery(s setting) []step { return []step{s.goTest(len(s.cores), "-race", query)} }
