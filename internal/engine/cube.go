@@ -230,21 +230,13 @@ func (c *Cube) Answers(plan *sql.Plan) bool {
 
 // ScanCube adds the rows that a cube stands for. It must answer the partial's plan.
 func (p *Partial) ScanCube(ctx context.Context, c *Cube) error {
-	if p.env.Err != nil {
-		return p.env.Err
-	}
-	g := p.state.(*groups)
-	own := g.aggregates
-	defer func() { g.aggregates = own }()
-	g.aggregates = slices.Clone(own)
-	for i := range own {
+	return p.scanThrough(ctx, Block{Header: c.classes.Header, Columns: c.classes}, sql.AllTime, func(i int, own agg.Aggregator) agg.Aggregator {
 		m := cubeMeasure{function: sql.AggCountRows}
 		if i < len(p.plan.Aggs) {
 			m, _ = measureOf(p.plan.Aggs[i])
 		}
-		g.aggregates[i].Aggregator = classMerger{own[i].Aggregator, c.measures[m]}
-	}
-	return p.Scan(ctx, Block{Header: c.classes.Header, Columns: c.classes}, sql.AllTime)
+		return classMerger{own, c.measures[m]}
+	})
 }
 
 // A classMerger takes each row for a class, and adds that class's state.
@@ -254,15 +246,5 @@ type classMerger struct {
 }
 
 func (m classMerger) Add(s *vector.Scanner, rows vector.Selection, groupOf *vector.PerRow) {
-	ids := s.Present[:len(rows)]
-	for i, r := range rows {
-		ids[i] = uint32(s.Base + int(r))
-	}
-	groups := s.GroupsOf(groupOf, rows)
-	if groups == nil {
-		groups = allInOne[:len(rows)]
-	}
-	agg.AddStates(m.Aggregator, m.classes, groups, ids)
+	agg.AddClassStates(m.Aggregator, m.classes, s, rows, groupOf)
 }
-
-var allInOne vector.PerRow

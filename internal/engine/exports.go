@@ -32,6 +32,8 @@ type (
 	PercentileSearch = agg.PercentileSearch
 	// Union merges the states that a scan below a join gives.
 	Union = agg.Union
+	// States is one aggregate's state in each of some Classes.
+	States = agg.States
 )
 
 // AnyColumn is the Column of a Needle that any string may match.
@@ -44,6 +46,9 @@ var (
 	ReadAsk             = agg.ReadAsk
 	NewPercentileSearch = agg.NewPercentileSearch
 	NewUnion            = agg.NewUnion
+	ReadStates          = agg.ReadStates
+	StoredAs            = agg.StoredAs
+	TakesClasses        = agg.TakesClasses
 	ShortcutNames       = agg.ShortcutNames
 	ErrStateTooLarge    = agg.ErrStateTooLarge
 )

@@ -100,6 +100,14 @@ func (s *Sums) AddInt(g uint32, v int64) {
 	a.count++
 }
 
+// AddIntTimes is AddInt so many times, which are fewer than 2^63.
+func (s *Sums) AddIntTimes(g uint32, v int64, times uint64) {
+	hi, lo := bits.Mul64(uint64(v), times)
+	a := &s.sums[g]
+	a.whole.add128(int128{lo, hi - times&uint64(v>>63)})
+	a.count += times
+}
+
 // AddFloat adds x, which must be finite, to group g.
 func (s *Sums) AddFloat(g uint32, x float64) {
 	if x == math.MinInt64 {

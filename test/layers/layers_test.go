@@ -29,7 +29,7 @@ var layers = [][]string{
 	{"dataset"},
 	{"control", "replay", "writer", "rollback"},
 	{"log", "blob"},
-	{"relational"},
+	{"relational", "summary"},
 	{"shard", "engine", "event"},
 	{"sql", "block", "exact", "sketch", "quota", "rules"},
 	{"admit"},
@@ -76,7 +76,7 @@ func innerLayerOf(pkg string) (layer int, listed bool) {
 }
 
 // pure packages decide, and leave I/O to their callers.
-var pure = []string{"shard", "rules", "sql", "sql/parse", "sql/functions", "sql/legacy", "sql/bind", "sql/planner", "sql/inspect", "engine", "engine/topk", "engine/agg", "engine/dict", "engine/vector", "relational", "relational/catalog", "block", "event", "event/otel", "event/lokipush", "exact", "sketch", "idempotency", "base/value", "log/core", "compactor/plan", "rollback/plan"}
+var pure = []string{"shard", "rules", "sql", "sql/parse", "sql/functions", "sql/legacy", "sql/bind", "sql/planner", "sql/inspect", "engine", "engine/topk", "engine/agg", "engine/dict", "engine/vector", "relational", "relational/catalog", "summary", "block", "event", "event/otel", "event/lokipush", "exact", "sketch", "idempotency", "base/value", "log/core", "compactor/plan", "rollback/plan"}
 
 func layerOf(pkg string) (folder string, layer int) {
 	folder, _, _ = strings.Cut(pkg, "/")

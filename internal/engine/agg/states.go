@@ -3,7 +3,7 @@ package agg
 import "github.com/lanternwatch/shardlog/internal/base/prefetch"
 
 // AddStates adds group from[i] of other to group to[i] of a, and only reads other. Both must be counts, both
-// sums or averages, or both the same extreme. Except for counts, other must have had a field's numbers and nothing else.
+// sums or averages, or both the same extreme. Except for counts, other must have had only numbers, or only times.
 func AddStates(a, other Aggregator, to, from []uint32) {
 	switch a := stateOf(a).(type) {
 	case *counter:
@@ -12,7 +12,13 @@ func AddStates(a, other Aggregator, to, from []uint32) {
 			a.Counts[g] += counts[from[i]]
 		}
 	case *summer:
-		a.sums.AddSums(to, &stateOf(other).(*summer).sums, from)
+		theirs := stateOf(other).(*summer)
+		a.sums.AddSums(to, &theirs.sums, from)
+		for i := 0; i < len(to) && len(theirs.decimals.sums) > 0; i++ {
+			if sum := theirs.decimals.of(from[i]); sum.count > 0 {
+				a.decimals.add(to[i], sum.total, sum.count)
+			}
+		}
 	case *extreme:
 		theirs := stateOf(other).(*extreme)
 		for i, g := range to {

@@ -79,6 +79,14 @@ func (a *weighted) Bind() {
 }
 
 func (a *weighted) Add(s *vector.Scanner, rows vector.Selection, groupOf *vector.PerRow) {
+	a.byDigit(s, rows, func(state Aggregator, chosen vector.Selection) uint64 {
+		state.Add(s, chosen, groupOf)
+		return uint64(len(chosen))
+	})
+}
+
+// byDigit calls add with each digit's state and rows. That returns how many events they were.
+func (a *weighted) byDigit(s *vector.Scanner, rows vector.Selection, add func(state Aggregator, chosen vector.Selection) uint64) {
 	if a.memo.Table == nil {
 		a.weights = a.weights[:0]
 	}
@@ -104,8 +112,8 @@ func (a *weighted) Add(s *vector.Scanner, rows vector.Selection, groupOf *vector
 			chosen[n%vector.ChunkRows] = r
 			n += a.ofRows[i] >> place & 1
 		}
-		a.state(place).Add(s, chosen[:n], groupOf)
-		a.digits[place].rows += n
+		events := add(a.state(place), chosen[:n])
+		a.digits[place].rows += events
 		s.Taken = taken
 	}
 }
@@ -141,7 +149,32 @@ func (a *weighted) mergeShifted(in *Input, ids []uint32, shift int) {
 	in.Reader = plain.Reader
 }
 
-func (a *weighted) SubtractFrom(*Cut) bool { return false }
+// SubtractFrom goes digit by digit. A digit that loses its last row is written without a state.
+func (a *weighted) SubtractFrom(c *Cut) bool {
+	defer func(counted bool) { c.Counted = counted }(c.Counted)
+	c.Counted = false
+	digits := c.Count(1)
+	c.Out = wire.AppendUvarint(c.Out, digits)
+	if digits < len(a.digits) || digits > 64 {
+		return false
+	}
+	a.digits = Extend(a.digits, digits)
+	for place := range digits {
+		rows, gone := c.Uvarint(), a.digits[place].rows
+		if rows < gone {
+			return false
+		}
+		c.Out = wire.AppendUvarint(c.Out, rows-gone)
+		end := len(c.Out)
+		if rows > 0 && !a.state(place).SubtractFrom(c) {
+			return false
+		}
+		if rows == gone {
+			c.Out = c.Out[:end]
+		}
+	}
+	return true
+}
 
 func (a *weighted) Result(g uint32, w *sql.Warnings) (value.Value, error) {
 	total := 0.0

@@ -1,0 +1,282 @@
+package engine
+
+import (
+	"math"
+	"math/bits"
+	"slices"
+
+	"github.com/lanternwatch/shardlog/internal/base/value"
+	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/engine/agg"
+	"github.com/lanternwatch/shardlog/internal/engine/vector"
+	"github.com/lanternwatch/shardlog/internal/sql"
+)
+
+// This file numbers a Tabulator's classes: a keyCoder numbers one key's values, and a classNode the pairs of such a number and a coarser class.
+
+// Detail is how much of a field's values a ClassKey tells apart. Each tells all that the lower ones do.
+type Detail uint8
+
+const (
+	// Presence tells only whether there is a value. A class's row has true for any.
+	Presence Detail = iota
+	// Ranges tells numbers apart only by how they compare with the key's Cuts. A class's row has a number that compares as they do.
+	Ranges
+	// Values tells all apart.
+	Values
+)
+
+// A ClassKey is a field in which the events of a class agree.
+type ClassKey struct {
+	Field  string
+	Detail Detail
+	// Cuts ascend. There are some just if the detail is Ranges.
+	Cuts []float64
+}
+
+// Equal reports whether two keys are the same.
+func (k ClassKey) Equal(other ClassKey) bool {
+	return k.Field == other.Field && k.Detail == other.Detail && slices.Equal(k.Cuts, other.Cuts)
+}
+
+// between returns a number that lies above so many cuts and below the others, given that there is one.
+func (k ClassKey) between(below int) value.Value {
+	if below == 0 {
+		return value.Float(min(math.Ceil(k.Cuts[0])-1, math.Nextafter(k.Cuts[0], math.Inf(-1)))) // A whole number, where that differs.
+	}
+	low := k.Cuts[below-1]
+	if whole := math.Floor(low) + 1; whole > low && (below == len(k.Cuts) || whole < k.Cuts[below]) {
+		return value.Float(whole)
+	}
+	return value.Float(math.Nextafter(low, math.Inf(1)))
+}
+
+// A key may have so many values, of so many bytes in all.
+const maxKeyValues, maxKeyBytes = 1 << 18, 16 << 20
+
+// keyCoder numbers the values of a key, or the cells of time if width is set.
+type keyCoder struct {
+	ClassKey
+	width int64
+	slot  *sql.Expr
+	memo  vector.Memo
+
+	values []value.Value
+	known  map[value.Value]uint32
+	bytes  int
+	// ranges has, by how many cuts lie below, one more than the code of such numbers, or zero.
+	ranges []uint32
+
+	// codes are those of the rows of the chunk.
+	codes vector.PerRow
+	chunk int
+}
+
+func (c *keyCoder) overflows() bool { return len(c.values) > maxKeyValues || c.bytes > maxKeyBytes }
+
+func (c *keyCoder) codeOf(v value.Value) uint32 {
+	code, known := c.known[v]
+	if !known && !c.overflows() {
+		code, v = uint32(len(c.values)), agg.Detach(v)
+		c.values, c.known[v], c.bytes = append(c.values, v), code, c.bytes+v.Size()
+	}
+	return code
+}
+
+// number sets the rows' codes, and reports whether the scan may go on.
+func (c *keyCoder) number(s *vector.Scanner, rows vector.Selection) bool {
+	if c.width != 0 {
+		return c.numberCells(s, rows)
+	}
+	if !s.Load(c.slot.Slots) {
+		return false
+	}
+	for _, column := range s.Fields[c.slot.Slot].Parts() {
+		isNumbers := column.Kind == block.Int || column.Kind == block.Float
+		if c.Detail == Values || c.Detail == Ranges && !isNumbers || len(rows) == 0 {
+			continue
+		}
+		l := s.Locate(column, rows)
+		switch {
+		case len(l.Rows) == 0:
+		case c.Detail == Ranges:
+			c.numberRanges(s, l)
+		default:
+			c.setAll(l.Rows, value.Bool(true))
+		}
+		if len(l.Rows) == len(rows) {
+			return true
+		}
+		rows = s.Without(rows, l.Rows)
+	}
+	if c.Detail == Presence {
+		c.setAll(rows, value.Null)
+		return true
+	}
+	return c.memo.Classify(s, rows, &c.codes, func(fresh vector.Selection) {
+		for _, r := range fresh {
+			c.codes[r] = c.codeOf(s.Eval(c.slot, r))
+		}
+	})
+}
+
+func (c *keyCoder) setAll(rows vector.Selection, v value.Value) {
+	code := c.codeOf(v)
+	for _, r := range rows {
+		c.codes[r%vector.ChunkRows] = code
+	}
+}
+
+// numberRanges keeps a number whose float is a cut as it is, since it may still differ from the constant that the cut came of.
+func (c *keyCoder) numberRanges(s *vector.Scanner, l vector.Located) {
+	for i, x := range s.FloatsOf(l) {
+		below, upTo := 0, 0
+		for _, cut := range c.Cuts {
+			below, upTo = below+vector.OneIf(cut < x), upTo+vector.OneIf(cut <= x)
+		}
+		code := &c.codes[l.Rows[i]%vector.ChunkRows]
+		if below != upTo {
+			*code = c.codeOf(vector.ValueAt(l.Column, l.First+int(l.At[i])))
+			continue
+		}
+		if c.ranges[below] == 0 {
+			c.ranges[below] = 1 + c.codeOf(c.between(below))
+		}
+		*code = c.ranges[below] - 1
+	}
+}
+
+func (c *keyCoder) numberCells(s *vector.Scanner, rows vector.Selection) bool {
+	grid := sql.Grid{Width: c.width}
+	if vector.BucketsIn(grid, s.Span) == 1 {
+		c.setAll(rows, value.Time(grid.Floor(s.Span.Min)))
+		return true
+	}
+	times := s.Column(vector.TimeColumn)
+	if times == nil {
+		return false
+	}
+	cell, code := sql.NoTime, uint32(0)
+	for i, t := range s.IntsOf(s.Locate(times, rows)) {
+		if !cell.Contains(t) {
+			start := grid.Floor(t)
+			cell, code = sql.Range{Min: start, Max: start + c.width - 1}, c.codeOf(value.Time(start))
+		}
+		c.codes[rows[i]%vector.ChunkRows] = code
+	}
+	return true
+}
+
+// classNode numbers the classes of some keys. Tables whose first keys are the same share the nodes for those.
+type classNode struct {
+	// parent has all keys but the last, which is the coder's. A root has neither, and one class.
+	parent   *classNode
+	coder    *keyCoder
+	children []*classNode
+	// only is set in a root that takes just the rows with a value in that slot.
+	only *sql.Expr
+
+	// pairs has each class's number in the parent, and 32 bits lower its code.
+	pairs []uint64
+	// slots is an open hash table of those.
+	slots []classSlot
+
+	// rows are those of the chunk that the node takes, and classes are theirs.
+	rows    vector.Selection
+	classes vector.PerRow
+	chunk   int
+}
+
+type classSlot struct {
+	pair uint64
+	// class is one more than the pair's, or zero in an empty slot.
+	class uint32
+}
+
+func (n *classNode) len() int {
+	if n.parent == nil {
+		return 1
+	}
+	return len(n.pairs)
+}
+
+func (n *classNode) child(coder *keyCoder) *classNode {
+	at := slices.IndexFunc(n.children, func(c *classNode) bool { return c.coder == coder })
+	if at < 0 {
+		at, n.children = len(n.children), append(n.children, &classNode{parent: n, coder: coder})
+	}
+	return n.children[at]
+}
+
+func (n *classNode) overflows() bool {
+	return n.parent != nil && (n.coder.overflows() || n.parent.overflows())
+}
+
+// number sets the node's rows and classes for the chunk with some number, once. It reports whether the scan may go on.
+func (n *classNode) number(s *vector.Scanner, all vector.Selection, chunk int) bool {
+	switch {
+	case n.chunk == chunk:
+	case n.parent != nil:
+		if !n.parent.number(s, all, chunk) {
+			return false
+		}
+		n.rows = n.parent.rows
+		if c := n.coder; c.chunk != chunk && len(n.rows) > 0 {
+			taken := s.Taken
+			if !c.number(s, all) {
+				return false
+			}
+			c.chunk, s.Taken = chunk, taken
+		}
+		n.pair()
+	case n.only == nil:
+		n.rows = all
+	case !s.Load(n.only.Slots):
+		return false
+	default:
+		lacking := all
+		for _, column := range s.Fields[n.only.Slot].Parts() {
+			lacking = s.Without(lacking, s.Locate(column, lacking).Rows)
+		}
+		n.rows = s.Without(all, lacking)
+	}
+	n.chunk = chunk
+	return true
+}
+
+func (n *classNode) pair() {
+	n.reserve(len(n.pairs) + len(n.rows))
+	slots, mask, shift := n.slots, uint64(len(n.slots)-1), uint(64-bits.Len(uint(len(n.slots)-1)))%64
+	parents, codes := &n.parent.classes, &n.coder.codes
+	for _, r := range n.rows {
+		pair := uint64(parents[r%vector.ChunkRows])<<32 | uint64(codes[r%vector.ChunkRows])
+		at := pair * pairMixer >> shift
+		for slots[at].pair != pair && slots[at].class != 0 {
+			at = (at + 1) & mask
+		}
+		slot := &slots[at]
+		if slot.class == 0 {
+			n.pairs = append(n.pairs, pair)
+			*slot = classSlot{pair, uint32(len(n.pairs))}
+		}
+		n.classes[r%vector.ChunkRows] = slot.class - 1
+	}
+}
+
+const pairMixer = 0x9e3779b97f4a7c15
+
+// reserve keeps the table at most half full with so many classes.
+func (n *classNode) reserve(classes int) {
+	if 2*classes < len(n.slots) {
+		return
+	}
+	width := bits.Len(uint(classes)) + 1
+	n.slots = make([]classSlot, 1<<width)
+	for class, pair := range n.pairs {
+		at := pair * pairMixer >> (64 - width)
+		for n.slots[at].class != 0 {
+			at = (at + 1) % uint64(len(n.slots))
+		}
+		n.slots[at] = classSlot{pair, uint32(class + 1)}
+	}
+}

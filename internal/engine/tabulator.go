@@ -1,0 +1,272 @@
+package engine
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/lanternwatch/shardlog/internal/base/value"
+	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/engine/agg"
+	"github.com/lanternwatch/shardlog/internal/engine/dict"
+	"github.com/lanternwatch/shardlog/internal/engine/vector"
+	"github.com/lanternwatch/shardlog/internal/sql"
+)
+
+// A Tabulation orders one table of Classes.
+type Tabulation struct {
+	// Keys are numbered in this order, so tables that begin alike share that work.
+	Keys []ClassKey
+	// Width is that of the cells of time, which start at its multiples. With zero, all rows have the time Start.
+	Width, Start int64
+	// Only, if set, leaves out the events that lack that field.
+	Only string
+	// Measures have no filter, no weight and no derived slot. StoredAs gives each its own function.
+	Measures []*sql.Agg
+	// The table is given up once it has more classes than MaxClasses, and a measure once it takes more memory than MaxBytes.
+	MaxClasses, MaxBytes int
+}
+
+// A Tabulator makes several tables of classes in one pass over events. It is for one goroutine at a time.
+type Tabulator struct {
+	Tables []*Table
+
+	env    agg.Env
+	coders []*keyCoder
+	roots  []*classNode
+	chunks int
+}
+
+// A Table is one that a Tabulator is making.
+type Table struct {
+	Tabulation
+	// node is nil once the table has been given up, and so is a measure's state.
+	node   *classNode
+	events agg.RowCounter
+	states []agg.Aggregator
+}
+
+// NewTabulator returns one that has a table for each order.
+func NewTabulator(orders []Tabulation) *Tabulator {
+	t := &Tabulator{}
+	t.env = agg.Env{Plan: &sql.Plan{Grouped: true, Counted: true}, Dictionaries: new(dict.BySlot), State: new(agg.RowCounter)}
+	plan := t.env.Plan
+	for _, order := range orders {
+		table := &Table{Tabulation: order, node: t.root(order.Only)}
+		for _, key := range order.Keys {
+			table.node = table.node.child(t.coder(key, 0))
+		}
+		if order.Width != 0 {
+			table.node = table.node.child(t.coder(ClassKey{}, order.Width))
+		}
+		for _, m := range order.Measures {
+			const anyWarning = 1
+			plan.Aggs = append(plan.Aggs, &sql.Agg{Func: m.Func, Arg: t.withOwnSlots(m.Arg), Warn: anyWarning})
+			table.states = append(table.states, agg.New(&t.env, len(plan.Aggs)-1))
+		}
+		t.Tables = append(t.Tables, table)
+	}
+	return t
+}
+
+// withOwnSlots returns an expression of another plan as one of the tabulator's.
+func (t *Tabulator) withOwnSlots(e *sql.Expr) *sql.Expr {
+	own, plan := *e, t.env.Plan
+	own.Args, own.Slots = sql.Map(e.Args, t.withOwnSlots), nil
+	if e.Op == sql.OpSlot {
+		if !slices.Contains(plan.Fields, e.Name) {
+			plan.Fields = append(plan.Fields, e.Name)
+		}
+		own.Slot = slices.Index(plan.Fields, e.Name)
+		own.Slots = []int{own.Slot}
+	}
+	for _, arg := range own.Args {
+		own.Slots = append(own.Slots, arg.Slots...)
+	}
+	slices.Sort(own.Slots)
+	own.Slots = slices.Compact(own.Slots)
+	return &own
+}
+
+func (t *Tabulator) slot(field string) *sql.Expr {
+	return t.withOwnSlots(&sql.Expr{Op: sql.OpSlot, Name: field})
+}
+
+func (t *Tabulator) root(only string) *classNode {
+	for _, root := range t.roots {
+		if root.only == nil && only == "" || root.only != nil && root.only.Name == only {
+			return root
+		}
+	}
+	root := new(classNode)
+	if only != "" {
+		root.only = t.slot(only)
+	}
+	t.roots = append(t.roots, root)
+	return root
+}
+
+func (t *Tabulator) coder(key ClassKey, width int64) *keyCoder {
+	for _, c := range t.coders {
+		if c.width == width && c.Equal(key) {
+			return c
+		}
+	}
+	c := &keyCoder{ClassKey: key, width: width, known: map[value.Value]uint32{}, ranges: make([]uint32, len(key.Cuts)+1)}
+	if width == 0 {
+		c.slot = t.slot(key.Field)
+		c.memo = vector.NewMemo(c.slot)
+	}
+	t.coders = append(t.coders, c)
+	return c
+}
+
+// Scan adds the rows of b that are within a range, and not hidden, to some of the tables.
+func (t *Tabulator) Scan(ctx context.Context, b Block, within sql.Range, tables []*Table) error {
+	return t.scan(ctx, b, within, tables, func(_ int, own agg.Aggregator) agg.Aggregator { return own })
+}
+
+// ScanClasses adds classes that are at least as fine as a table's own. Their States go by its measures.
+func (t *Tabulator) ScanClasses(ctx context.Context, c *Classes, table *Table) error {
+	return t.scan(ctx, c.Block, sql.AllTime, []*Table{table}, func(measure int, own agg.Aggregator) agg.Aggregator {
+		adder := agg.ClassAdder{Aggregator: own, Events: c.Events}
+		if measure >= 0 {
+			adder.States = c.States[measure]
+		}
+		return adder
+	})
+}
+
+// scan adds to each aggregator through its stand-in. The count of events is measure -1.
+func (t *Tabulator) scan(ctx context.Context, b Block, within sql.Range, tables []*Table, standIn func(measure int, own agg.Aggregator) agg.Aggregator) error {
+	if !within.Overlaps(b.Header.MinTime, b.Header.MaxTime) {
+		return nil
+	}
+	s := vector.NewScanner(ctx, b, t.env.Plan.Fields, within)
+	defer s.Release()
+	for _, c := range t.coders {
+		c.memo.Forget()
+	}
+	for _, table := range tables {
+		for _, state := range table.states {
+			if state != nil {
+				state.Bind()
+			}
+		}
+	}
+	s.EachChunk(nil, false, func(rows vector.Selection) bool {
+		t.chunks++
+		for _, table := range tables {
+			if table.node != nil && table.node.number(s, rows, t.chunks) {
+				table.add(s, standIn)
+			}
+		}
+		s.Err = cmp.Or(s.Err, t.env.Err)
+		return s.Err == nil
+	})
+	return s.Err
+}
+
+func (table *Table) add(s *vector.Scanner, standIn func(measure int, own agg.Aggregator) agg.Aggregator) {
+	n, taken := table.node, s.Taken
+	if n.len() > table.MaxClasses || n.overflows() {
+		table.GiveUp()
+		return
+	}
+	if len(n.rows) == 0 {
+		return
+	}
+	s.OneGroup = n.len() == 1
+	table.events.Grow(n.len())
+	standIn(-1, &table.events).Add(s, n.rows, &n.classes)
+	for i, state := range table.states {
+		if state == nil {
+			continue
+		}
+		state.Grow(n.len())
+		s.Warnings = 0
+		standIn(i, state).Add(s, n.rows, &n.classes)
+		s.Taken = taken
+		// A warning belongs to the queries that select its event, and only a scan can tell which those are.
+		if s.Warnings != 0 || state.Size() > table.MaxBytes {
+			table.GiveUpMeasure(i)
+		}
+	}
+}
+
+// GiveUp stops the making of the table.
+func (table *Table) GiveUp() {
+	table.node, table.events = nil, agg.RowCounter{}
+	clear(table.states)
+}
+
+// GiveUpMeasure stops the making of one measure.
+func (table *Table) GiveUpMeasure(i int) { table.states[i] = nil }
+
+// IsGivenUp reports whether the table was.
+func (table *Table) IsGivenUp() bool { return table.node == nil }
+
+// HasMeasure reports whether one is still being made.
+func (table *Table) HasMeasure(i int) bool { return table.states[i] != nil }
+
+// used returns the classes that have events, which a node that other tables share may have more than. Its result is never nil.
+func (table *Table) used() []uint32 {
+	used := make([]uint32, 0, len(table.events.Counts))
+	for class, events := range table.events.Counts {
+		if events > 0 {
+			used = append(used, uint32(class))
+		}
+	}
+	return used
+}
+
+// Events counts those of each class so far.
+func (table *Table) Events() []uint64 {
+	return sql.Map(table.used(), func(class uint32) uint64 { return table.events.Counts[class] })
+}
+
+// EncodeKeys returns the block of the classes, of which there must be some.
+func (table *Table) EncodeKeys() ([]byte, error) {
+	var b block.Builder
+	classes := table.used()
+	times := slices.Repeat([]int64{table.Start}, len(classes))
+	for n := table.node; n.parent != nil; n = n.parent {
+		var field *block.Field
+		if n.coder.width == 0 {
+			var err error
+			field, err = b.Field([]byte(n.coder.Field))
+			if err != nil {
+				return nil, err
+			}
+		}
+		for row, class := range classes {
+			pair := n.pairs[class]
+			classes[row] = uint32(pair >> 32)
+			switch v := n.coder.values[uint32(pair)]; v.Kind() {
+			case value.KindTime:
+				times[row] = v.Nanos()
+			case value.KindBool:
+				field.AddBool(uint32(row), v.Bool())
+			case value.KindInt:
+				field.AddInt(uint32(row), v.Int())
+			case value.KindFloat:
+				field.AddFloat(uint32(row), v.Float())
+			case value.KindString:
+				field.AddText(uint32(row), []byte(v.Str()))
+			}
+		}
+	}
+	for _, t := range times {
+		b.EndRow(t)
+	}
+	return b.Encode(block.Fast)
+}
+
+// AppendStates encodes a measure for ReadStates, or reports that it has been given up.
+func (table *Table) AppendStates(dst []byte, measure int) (_ []byte, ok bool) {
+	state := table.states[measure]
+	if state == nil {
+		return dst, false
+	}
+	return agg.AppendStates(dst, state, table.used())
+}

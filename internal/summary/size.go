@@ -1,0 +1,114 @@
+package summary
+
+import (
+	"math"
+	"slices"
+
+	"github.com/lanternwatch/shardlog/internal/base/value"
+	"github.com/lanternwatch/shardlog/internal/sql"
+)
+
+// This file guesses what a table will cost. No guess changes an answer.
+
+const (
+	// A table is kept if its classes have leastClassEvents on average, or are no more than fewClasses.
+	leastClassEvents, fewClasses = 4, 4096
+	// mostClasses and mostMeasureBytes bound the memory that making one takes.
+	mostClasses, mostMeasureBytes = 1 << 20, 96 << 20
+	// A table gets finer cells than any query has asked for while that takes spareBytes an event.
+	spareBytes = 0.1
+	// mostCells is how many a table has at most.
+	mostCells = 60
+)
+
+// cellWidths has the usual buckets of charts, or what divides them.
+var cellWidths = []int64{
+	value.Second, 5 * value.Second, 15 * value.Second, 30 * value.Second, value.Minute, 5 * value.Minute, 15 * value.Minute, 30 * value.Minute,
+	value.Hour, 3 * value.Hour, 6 * value.Hour, value.Day,
+}
+
+// widestCell returns the widest of cellWidths that divides a grain, or zero.
+func widestCell(grain int64) int64 {
+	for _, width := range slices.Backward(cellWidths) {
+		if grain%width == 0 {
+			return width
+		}
+	}
+	return 0
+}
+
+// hasCellsFor reports whether wishing for cells of a width would add nothing. Those of an hour need no wish, since hours have summaries of their own.
+func (s *Spec) hasCellsFor(width int64) bool {
+	return width%value.Hour == 0 || s.Width != 0 && width%s.Width == 0
+}
+
+// size is what a table of one cell came to over so many events. It took some of them, and had single classes of only one.
+type size struct{ events, taken, classes, single, bytes int64 }
+
+// classesOf guesses the classes of so many events. The share of classes that have one event is how fast their number grows (Good and Turing).
+func (z size) classesOf(events float64) float64 {
+	if z.classes == 0 {
+		return 0
+	}
+	scale := events / float64(z.events)
+	return min(float64(z.classes)*math.Pow(scale, float64(z.single)/float64(z.classes)), float64(z.taken)*scale)
+}
+
+// bytesOf guesses the bytes of a cell. Sketches go on growing after their classes have stopped.
+func (s *Spec) bytesOf(events float64) float64 {
+	if s.size.classes == 0 {
+		return 0
+	}
+	growth := s.size.classesOf(events) / float64(s.size.classes)
+	if slices.ContainsFunc(s.Measures, Measure.isSketch) {
+		growth = max(growth, math.Sqrt(events/float64(s.size.events)))
+	}
+	return float64(s.size.bytes) * growth
+}
+
+// mostClassesOf returns how many classes are worth keeping for so many events.
+func mostClassesOf(events int64) int64 {
+	return min(max(events/leastClassEvents, fewClasses), mostClasses)
+}
+
+// widthIn returns that of the table's cells in a summary of so many events, which is at least least. It returns zero if the table would not pay.
+func (s *Spec) widthIn(times sql.Range, events, least int64, hurry bool) int64 {
+	length := times.Max - times.Min + 1
+	for _, width := range cellWidths {
+		cells := length / width
+		if width%least != 0 || length%width != 0 || times.Min%width != 0 || cells > mostCells || cells < 2 {
+			continue
+		}
+		each := float64(events) / float64(cells)
+		isSmall := float64(cells)*s.size.classesOf(each) <= float64(mostClassesOf(events))/2
+		isWished := s.Width != 0 && width >= s.Width
+		if hurry || isSmall && (isWished || s.bytesOf(each) <= spareBytes*each) {
+			return width
+		}
+	}
+	if !hurry && s.size.classesOf(float64(events)) > 2*float64(mostClassesOf(events)) {
+		return 0
+	}
+	return length
+}
+
+// Cost guesses the nanoseconds for each event that making the tables takes.
+func (set Set) Cost() (total float64) {
+	const perKey, perClass = 2, 150
+	perMeasure := map[sql.AggFunc]float64{sql.AggApproxPercentile: 8, sql.AggApproxCountDistinct: 20}
+	for _, s := range set {
+		share, classes := 1.0, 0.0
+		if z := s.size; z.events > 0 {
+			share, classes = float64(z.taken)/float64(z.events), float64(z.classes)/float64(z.events)
+		}
+		if classes > 2.0/leastClassEvents {
+			continue // Builders skip it.
+		}
+		cost := 2 + perKey*float64(len(s.Keys))
+		for _, m := range s.Measures {
+			cost += max(perMeasure[m.Func], 2.5) + float64(len(m.Formula))/2
+		}
+		total += share*cost + classes*perClass
+	}
+	return total
+}
