@@ -22,6 +22,9 @@ type output struct {
 	hasDelimited bool
 	// hasMarks calls for versionWithMarks.
 	hasMarks bool
+	// series and keys are as in Header, and call for versionOfSamples.
+	series int
+	keys   KeyRange
 	// samples, or the stripes in their place, and runs are as the header has them, and runLists counts the latter's columns.
 	samples, runs   []byte
 	runLists        int
@@ -57,6 +60,7 @@ type encoder struct {
 	flags                            []byte // all zero
 	pageEnds                         []int
 	huffman                          huff0.Scratch
+	scratch                          seriesScratch
 }
 
 var encoders pool.Of[encoder]
@@ -118,8 +122,11 @@ func (e *encoder) finish() ([]byte, error) {
 	filterStart := len(o.body)
 	o.sortFields()
 	tail, isLaidOut := o.samples, false
-	if index := e.putWordIndex(); index != nil || o.stripes != nil || o.bucket.Field != "" || o.hasDelimited || o.hasMarks {
+	if index := e.putWordIndex(); index != nil || o.stripes != nil || o.bucket.Field != "" || o.hasDelimited || o.hasMarks || o.series > 0 {
 		tail, isLaidOut = o.layout(index), true
+	}
+	if o.series > 0 {
+		tail = o.appendSeries(tail)
 	}
 	size := PrefixBytes + 1 + binary.MaxVarintLen32 + len(o.directory) + len(tail) + len(o.body)
 	if size > MaxBytes {
@@ -139,6 +146,8 @@ func (e *encoder) finish() ([]byte, error) {
 	b = append(b, tail...)
 	if o.hasMarks {
 		b[3] = versionWithMarks
+	} else if o.series > 0 {
+		b[3] = versionOfSamples
 	} else if isLaidOut {
 		b[3] = versionWithLayout
 	}

@@ -19,6 +19,7 @@ type decoder struct {
 	work, places, highs []uint32
 	wide, wideHighs     []uint64
 	huffman             huff0.Scratch
+	labelIDs            []SeriesID
 }
 
 // page is one that has been verified, and whose head has been read.
@@ -62,7 +63,9 @@ func (d *decoder) decode(c *Column, h *Header, e *entry, first, end int, data []
 	d.cursor, d.arena = cursor{}, a
 	*c = Column{Kind: e.kind, Step: 1, Direct: e.direct()}
 	d.split(e, h.Rows, first, end, data)
-	if !d.failed() {
+	if !d.failed() && h.Series > 0 && e.kind != Int {
+		d.readBySeries(c, e, h)
+	} else if !d.failed() {
 		d.read(c, e, h)
 	}
 	if e.kind == Time && h.Sorted && !d.failed() && !h.agrees(c, first<<e.shift) {

@@ -10,7 +10,7 @@ package block
 // # Header
 //
 //   - 3 bytes: `SLB`.
-//   - 1 byte: version: 5 if the block has marks, 4 if it has only a layout, and otherwise 2. Earlier builds wrote 3 for a word filter.
+//   - 1 byte: version: 6 if the block is of samples, 5 if it has marks, 4 if it has only a layout, and otherwise 2. Earlier builds wrote 3 for a word filter.
 //   - 4 bytes: checksum of the rest of the header.
 //   - 4 bytes: length of the whole header.
 //   - 4 bytes: rows.
@@ -97,6 +97,34 @@ package block
 // In version 5, which needs cluster version 4, the last column has the rows' marks: see Mark. It is a string column
 // named by the single byte 0xff, of shape 4 with no prefix. It has no filter, no runs and no tokens in the word index,
 // and does not count as a field.
+//
+// # Samples
+//
+// A block of version 6, which needs cluster version 4, has samples of metrics: see samples.go. Its rows come by series,
+// and within each their times rise. Its layout is empty, and the header ends with
+//
+//	uv series, 4 least key, 4 greatest key
+//
+// Its columns are `time` at scale 6, `value`, `special` and a string column for each label. Each is one page with no
+// filter and no shape, in these forms. Only an int column of `value`, for whole numbers past 2^53, is as in other blocks.
+//
+//	time, float = list(series) rows - 1, list(series) chunk's bytes - 1, a chunk for each series
+//	string      = uv runs - 1, list(runs) rows since the last run, list(runs) rows - 1, uints(runs, entries - 1), strings
+//	list(n)     = uv greatest, uints(n, greatest)
+//	time chunk  = uv the first code, steps
+//	float chunk = scale + 0x80 if there are specials, [(uv rows since the last, special)..., 0], sv the first n, steps
+//	steps       = nothing                         if the series has one row
+//	            | shift + 0x80, sv step           if all differences are step × 2^shift
+//	            | shift, a frame for each 32 differences, which are divided by 2^shift
+//	frame       = width, sv least - the last frame's, bits                 each difference less the least
+//	            | width + 0x80, bitmap, sv least - the last frame's, bits  the same for those that are not zero
+//
+// A float chunk has the value of every row, and the column's `count` is of those that are finite and not in the int
+// column. If there are none, the column is left out. Its scale is up to 18, or 31 for what an entry's 255 means, and then
+// the first n takes 8 bytes. The specials are 0 stale, 1 NaN, 2 -Inf, 3 +Inf and 4 -0, and replace the rows' other values.
+//
+// A series' id is the sum, in two halves of 64 bits, of the XXH3-128 of each label's value, seeded with the XXH3-64 of
+// its name. Its key is the top 22 bits of the XXH3-64 of its `__name__`, and then the top 10 bits of its id.
 //
 // # Filter
 //

@@ -24,6 +24,8 @@ const (
 	versionWithLayout = 4
 	// versionWithMarks has a layout too, and its last column holds the rows' marks. It needs cluster version 4.
 	versionWithMarks = 5
+	// versionOfSamples has its rows by series, and no marks. It needs cluster version 4.
+	versionOfSamples = 6
 
 	// kindBits is the part of an entry's kind byte that is not its shift.
 	kindBits = 3
@@ -51,6 +53,9 @@ type Header struct {
 	Sorted bool
 	// Bucket is set if the block has only such rows.
 	Bucket Bucket
+	// Series is zero unless the block is of samples. Keys then covers the keys of its series.
+	Series int
+	Keys   KeyRange
 	// TextBytes is the sum of the columns' TextBytes, and LargestTextBytes the greatest of them.
 	TextBytes, LargestTextBytes int64
 
@@ -208,8 +213,8 @@ func HeaderBytes(prefix []byte) (int, error) {
 	if len(prefix) < PrefixBytes || string(prefix[:3]) != magic {
 		return 0, damaged("not a block")
 	}
-	if prefix[3] < version || prefix[3] > versionWithMarks {
-		return 0, damaged("format version %d, and this build reads %d to %d", prefix[3], version, versionWithMarks)
+	if prefix[3] < version || prefix[3] > versionOfSamples {
+		return 0, damaged("format version %d, and this build reads %d to %d", prefix[3], version, versionOfSamples)
 	}
 	n := int(binary.LittleEndian.Uint32(prefix[8:]))
 	if n <= PrefixBytes || n > maxHeaderBytes {
@@ -251,6 +256,9 @@ func ReadHeader(data []byte) (*Header, error) {
 		h.readRuns(&c)
 		h.Bucket.read(&c)
 		h.readWordIndex(&c)
+	}
+	if data[3] == versionOfSamples && !c.failed() {
+		h.readSeries(&c)
 	}
 	if c.at != len(c.data) {
 		c.fail("bytes left over")

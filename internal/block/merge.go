@@ -75,6 +75,9 @@ var mergeScratches pool.Of[mergeScratch]
 func NewMerge(inputs []MergeInput) (*Merge, error) {
 	total, scale, first := 0, uint8(maxTimeScale), int64(math.MaxInt64)
 	for _, in := range inputs {
+		if in.Block.Series > 0 {
+			return nil, errSamples
+		}
 		total, scale, first = total+in.Block.Rows, min(scale, in.Block.entry(TimeColumn).scale), min(first, in.Block.MinTime)
 	}
 	if total > MaxRows {

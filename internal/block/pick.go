@@ -54,7 +54,7 @@ func (h *Header) NewPicker(rows []uint32, columns []int) (*Picker, error) {
 	return p, nil
 }
 
-func rises(rows []uint32) bool {
+func rises[T uint32 | int64](rows []T) bool {
 	for i := 1; i < len(rows); i++ {
 		if rows[i] <= rows[i-1] {
 			return false

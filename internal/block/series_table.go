@@ -1,0 +1,234 @@
+package block
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"sort"
+
+	"github.com/zeebo/xxh3"
+)
+
+// SeriesTable is a block of samples, by series. Its labels are decoded, and its samples are not. It is immutable, safe to
+// share, and keeps the block's bytes. A fresh block may list one series more than once.
+type SeriesTable struct {
+	IDs []SeriesID
+	// Labels are in the order of their names.
+	Labels []LabelColumn
+
+	base          int64
+	times, values chunkList
+}
+
+// LabelColumn has a label's values. Its runs are of series, and ascend.
+type LabelColumn struct {
+	Name   string
+	Values Strings
+	Runs   []Run
+}
+
+// RunsFrom returns the runs that end after a series.
+func (c *LabelColumn) RunsFrom(series uint32) []Run {
+	return c.Runs[sort.Search(len(c.Runs), func(i int) bool { return c.Runs[i].To > series }):]
+}
+
+// ReadSeries takes all the bytes of a block of samples.
+func (h *Header) ReadSeries(data []byte) (*SeriesTable, error) {
+	if h.Series == 0 || int64(len(data)) != h.Bytes {
+		return nil, damaged("not a whole block of samples")
+	}
+	t, d := &SeriesTable{IDs: make([]SeriesID, h.Series), Labels: make([]LabelColumn, 0, len(h.places))}, decoders.Get()
+	for i, at := range h.places {
+		e := h.entry(i)
+		label, isLabel := LabelOfField(viewString(e.name))
+		if !isLabel && e.kind != Time && e.kind != Float {
+			continue
+		}
+		d.cursor, d.arena = cursor{}, nil
+		d.split(&e, h.Rows, 0, 1, data[at.offset:][:e.length])
+		switch {
+		case d.failed():
+		case e.kind == Time:
+			t.base, t.times = e.base, d.readChunks(h)
+		case e.kind == Float:
+			if t.values = d.readChunks(h); !slices.Equal(t.values.starts, t.times.starts) {
+				d.fail("series do not add up")
+			}
+			t.values.starts = nil
+		default:
+			t.readLabel(d, &e, label, h.Rows)
+		}
+		if d.failed() {
+			return nil, damaged("column %q: %s", e.name, d.failure)
+		}
+	}
+	clear(d.pages)
+	d.data = nil
+	decoders.Put(d)
+	slices.SortFunc(t.Labels, func(a, b LabelColumn) int { return cmp.Compare(a.Name, b.Name) })
+	if t.values.offsets == nil {
+		return t, t.encodeValues(&Block{h, data})
+	}
+	return t, nil
+}
+
+func (t *SeriesTable) readLabel(d *decoder, e *entry, name string, rows int) {
+	runs, dictionary := d.readRuns(e, rows), Column{Direct: true}
+	if !d.failed() {
+		d.readDictionary(&dictionary, e)
+	}
+	for i, from := 0, uint32(0); len(t.IDs) < rows && i < len(runs) && !d.failed(); i++ {
+		r := &runs[i]
+		r.From = t.seriesAt(d, r.From, from)
+		r.To = t.seriesAt(d, r.To, r.From)
+		from = r.To
+	}
+	if d.failed() {
+		return
+	}
+	seed := xxh3.HashString(name)
+	d.labelIDs = resize(d.labelIDs, e.entries)
+	for code := range d.labelIDs {
+		d.labelIDs[code] = labelID(seed, dictionary.Dict.At(code))
+	}
+	for _, r := range runs {
+		ids, add := t.IDs[r.From:r.To], d.labelIDs[r.Code]
+		for i := range ids {
+			ids[i].high, ids[i].low = ids[i].high+add.high, ids[i].low+add.low
+		}
+	}
+	t.Labels = append(t.Labels, LabelColumn{name, dictionary.Dict, runs})
+}
+
+// seriesAt returns the series that begins at a row. It is seldom far past from.
+func (t *SeriesTable) seriesAt(d *decoder, row, from uint32) uint32 {
+	starts, reach := t.times.starts[from:], 2
+	for reach < len(starts) && starts[reach-1] < row {
+		reach *= 4
+	}
+	at, found := slices.BinarySearch(starts[:min(reach, len(starts))], row)
+	if !found {
+		d.fail("a label changes within a series")
+		return from
+	}
+	return from + uint32(at)
+}
+
+// encodeValues makes the chunks of a block in which no value belongs in the Float column, which so has none.
+func (t *SeriesTable) encodeValues(b *Block) error {
+	values := make([]float64, b.Rows)
+	for _, field := range []string{ValueField, SpecialField} {
+		for i, end := b.Find(field); i < end; i++ {
+			c, err := b.Column(i)
+			if err != nil {
+				return err
+			}
+			for row := range values {
+				if at, present := c.Index(row); present && c.Kind == Int {
+					values[row] = float64(c.Int(at))
+				} else if present {
+					values[row] = specialValues[max(slices.Index(specialNames[:], c.Text(at)), 0)]
+				}
+			}
+		}
+	}
+	var w chunkWriter
+	t.values.offsets = make([]uint32, 1, len(t.IDs)+1)
+	for i := range t.IDs {
+		rows := t.Rows(i)
+		t.values.data = w.appendValues(t.values.data, values[rows.From:rows.To])
+		t.values.offsets = append(t.values.offsets, uint32(len(t.values.data)))
+	}
+	return nil
+}
+
+// Label returns nil if no series has the label.
+func (t *SeriesTable) Label(name string) *LabelColumn {
+	if i, found := sort.Find(len(t.Labels), func(i int) int { return cmp.Compare(name, t.Labels[i].Name) }); found {
+		return &t.Labels[i]
+	}
+	return nil
+}
+
+// Rows returns those of series i.
+func (t *SeriesTable) Rows(i int) Span { return Span{int(t.times.starts[i]), int(t.times.starts[i+1])} }
+
+// Chunk returns the samples of series i, in the block's memory.
+func (t *SeriesTable) Chunk(i int) Chunk {
+	return Chunk{t.Rows(i).Len(), t.base, t.times.at(i), t.values.at(i)}
+}
+
+// AppendKeys appends the key of each series.
+func (t *SeriesTable) AppendKeys(dst []uint32) []uint32 {
+	first := len(dst)
+	dst = slices.Grow(dst, len(t.IDs))[:first+len(t.IDs)]
+	keys := dst[first:]
+	fill(keys, KeysOfMetric("").From)
+	if names := t.Label(NameLabel); names != nil {
+		for _, r := range names.Runs {
+			fill(keys[r.From:r.To], KeysOfMetric(names.Values.At(int(r.Code))).From)
+		}
+	}
+	for i, id := range t.IDs {
+		keys[i] = id.key(keys[i])
+	}
+	return dst
+}
+
+// Size is the memory that the table holds beside the block's bytes.
+func (t *SeriesTable) Size() int {
+	size := 28*len(t.IDs) + 160*cap(t.Labels)
+	for i := range t.Labels {
+		size += t.Labels[i].Values.size() + 12*cap(t.Labels[i].Runs)
+	}
+	return size
+}
+
+// VisibleSeries is the samples of a table that have not been deleted, and have times from Least to Greatest, in milliseconds.
+type VisibleSeries struct {
+	*SeriesTable
+	// Hidden has bit row%64 of word row/64 set for each row to leave out. It may be short, or nil.
+	Hidden          []uint64
+	Least, Greatest int64
+}
+
+// Hides reports whether a row is hidden.
+func (v *VisibleSeries) Hides(row int) bool {
+	return row/64 < len(v.Hidden) && v.Hidden[row/64]>>(row%64)&1 != 0
+}
+
+// HidesAny reports whether some row of series i is hidden.
+func (v *VisibleSeries) HidesAny(i int) bool {
+	if v.Hidden == nil {
+		return false
+	}
+	rows := v.Rows(i)
+	for row := rows.From; row < rows.To && row/64 < len(v.Hidden); row += 64 - row%64 {
+		if v.Hidden[row/64]>>(row%64)&lowBits(min(rows.To-row, 64)) != 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// AppendTo appends the visible samples of series i.
+func (v *VisibleSeries) AppendTo(s *Samples, i int) error {
+	first, chunk := s.Len(), v.Chunk(i)
+	if err := chunk.AppendTo(s); err != nil {
+		return err
+	}
+	if v.HidesAny(i) {
+		all, rows := s.Slice(first, s.Len()), v.Rows(i)
+		s.Truncate(first)
+		for n, time := range all.Times {
+			if !v.Hides(rows.From + n) {
+				s.Append(time, all.Values[n])
+			}
+		}
+	}
+	s.Trim(first, v.Least, v.Greatest)
+	return nil
+}
+
+// errSamples keeps a merge of events from making events of samples, whose repeats would then count.
+var errSamples = errors.New("a block of samples can be merged only by series")
