@@ -182,3 +182,15 @@ func (s *Samples) sortFrom(first int) {
 		s.Append(kept.time, kept.value)
 	}
 }
+
+// MillisBetween returns the first and last times of samples that lie in an inclusive range of nanoseconds.
+func MillisBetween(least, greatest int64) (first, last int64) {
+	const nanosPerMilli = 1e6
+	if greatest < 0 {
+		return 1, 0
+	}
+	if least > 0 {
+		first = (least-1)/nanosPerMilli + 1
+	}
+	return first, min(greatest/nanosPerMilli, MaxMillis)
+}

@@ -259,7 +259,7 @@ func (d *decoder) readValueChunks(c *Column, e *entry, h *Header) {
 				d.fail("impossible values")
 				return
 			}
-			c.Floats[count], count = v+0, count+1 // which makes 0 of -0
+			c.Floats[count], count = toFloat(floatKey(v), rawScale), count+1 // which makes 0 of -0
 			if e.count < h.Rows {
 				present = extendRuns(present, l.starts[i]+uint32(n), 0)
 			}

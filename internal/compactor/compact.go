@@ -294,6 +294,7 @@ func (t *task) compactRun(ctx context.Context, j plan.Job, inputs []*block.Block
 		u := shard.Upload{
 			Rows: uint32(b.Rows), Bytes: uint32(b.Bytes), HeaderBytes: uint32(headerBytes),
 			MinTime: logtypes.Time(b.MinTime), MaxTime: logtypes.Time(b.MaxTime), Level: uint8(j.LevelOf(cuts, logtypes.Time(b.MinTime))),
+			Series: uint32(b.Series), Keys: b.Keys,
 		}
 		u.Blob, err = t.client.NewBlock(ctx, t.dataset, t.shard, uploadLead)
 		if err != nil {
@@ -388,12 +389,17 @@ func (t *task) merge(ctx context.Context, j plan.Job, opened []*block.Block, dec
 	}
 	effort := j.Effort(visible, decodedBytes)
 	layout := func() (block.Layout, error) { return block.Layout{}, nil }
-	if effort == block.Small {
+	ofSamples := j.Inputs[0].IsSamples()
+	if effort == block.Small && !ofSamples {
 		layout = t.layoutOf(ctx, j, inputs, visible)
 	}
 	write := func() error {
 		layout, err := layout()
-		if err == nil {
+		if ofSamples {
+			var repeats int
+			outputs, cuts, repeats, err = rewriteSamples(inputs, j.Kind == plan.Fresh)
+			visible -= repeats
+		} else if err == nil {
 			outputs, cuts, err = rewrite(inputs, j.Kind == plan.Fresh, effort, layout, t.partRows())
 		}
 		return err

@@ -41,7 +41,13 @@ const (
 	OTLPSpansJSON
 	Loki
 	LokiJSON
+	// RemoteWrite1 and RemoteWrite2 have samples of metrics. Package samples reads them, and a Parser does not.
+	RemoteWrite1
+	RemoteWrite2
 )
+
+// IsSamples reports whether a body of this format has samples.
+func (f Format) IsSamples() bool { return f == RemoteWrite1 || f == RemoteWrite2 }
 
 // Error is a bad event, which refuses its whole batch.
 type Error struct {

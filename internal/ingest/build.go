@@ -63,6 +63,9 @@ func (n *Node) build(ctx context.Context, batches []*batch) (*writer.Block, erro
 	}
 	work := newWorkspace(n.memory, first.held)
 	defer work.Release()
+	if slices.ContainsFunc(batches, isOfSamples) {
+		return n.buildSamples(batches, work)
+	}
 
 	events := builders.Get()
 	defer putBuilder(events)
@@ -186,6 +189,11 @@ func encode(events *block.Builder, batches []*batch) (*writer.Block, error) {
 	if err != nil {
 		return nil, err
 	}
+	return describeFor(data, batches)
+}
+
+// describeFor is Describe for the block of some batches.
+func describeFor(data []byte, batches []*batch) (*writer.Block, error) {
 	out, err := Describe(data)
 	if err != nil {
 		return nil, err
@@ -209,6 +217,6 @@ func Describe(data []byte) (*writer.Block, error) {
 	}
 	return &writer.Block{Bytes: data, Fields: shard.FieldsOf(h), Upload: shard.Upload{
 		Rows: uint32(h.Rows), HeaderBytes: uint32(h.Info(block.TimeColumn).Offset),
-		MinTime: logtypes.Time(h.MinTime), MaxTime: logtypes.Time(h.MaxTime),
+		MinTime: logtypes.Time(h.MinTime), MaxTime: logtypes.Time(h.MaxTime), Series: uint32(h.Series), Keys: h.Keys,
 	}}, nil
 }

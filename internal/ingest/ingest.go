@@ -14,6 +14,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/event"
+	"github.com/lanternwatch/shardlog/internal/event/samples"
 	"github.com/lanternwatch/shardlog/internal/ingest/memory"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/shard"
@@ -94,6 +95,8 @@ type batch struct {
 	rowIDs []shard.EventID
 	// lost, unless it is nil, has the only events to save: their request has a receipt, but left them to a block that is gone.
 	lost map[shard.EventID]bool
+	// tally is as in Request.
+	tally *samples.Tally
 	// order is for a batch of a source.
 	order order
 }
@@ -131,6 +134,11 @@ func (n *Node) ingest(ctx context.Context, t Tenant, r Request) (Receipt, error)
 	if err != nil {
 		return Receipt{}, err
 	}
+	if r.Format.IsSamples() {
+		if err := n.admitSamples(ctx, id); err != nil {
+			return Receipt{}, err
+		}
+	}
 	if err := n.checkRates(t); err != nil && !r.Prepaid {
 		if !n.repeatsInDebt(ctx, id, r, err) {
 			return Receipt{}, err
@@ -149,7 +157,7 @@ func (n *Node) ingest(ctx context.Context, t Tenant, r Request) (Receipt, error)
 	defer held.Release()
 	held.Beside(r.ConversionBytes)
 	b := &batch{
-		tenant: t, dataset: id, format: r.Format, encoding: r.Encoding, prepaid: r.Prepaid, selection: r.Selection, homeOnly: r.HomeOnly, replaces: r.Replaces, origin: r.Origin,
+		tenant: t, dataset: id, format: r.Format, encoding: r.Encoding, prepaid: r.Prepaid, selection: r.Selection, homeOnly: r.HomeOnly, replaces: r.Replaces, origin: r.Origin, tally: r.Tally,
 		held: held, sent: buffer{held: held}, epoch: writer.NamedEpoch(ctx), lost: r.lost, hasRoom: r.HasRoom, forwarded: r.lost != nil || r.HasRoom || r.SliceKeys != nil,
 	}
 	defer b.sent.free()

@@ -27,6 +27,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/dataset"
 	"github.com/lanternwatch/shardlog/internal/event"
+	"github.com/lanternwatch/shardlog/internal/event/samples"
 	"github.com/lanternwatch/shardlog/internal/ingest/memory"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/place"
@@ -161,6 +162,8 @@ type Request struct {
 	// Replaces has the batch take the place of all the dataset's events. Origin is then as in shard.Replacement.
 	Replaces bool
 	Origin   string
+	// Tally and Text must be set for a format of samples, which takes no Key. Tally is filled in by the time that Ingest returns.
+	Tally *samples.Tally
 }
 
 // Receipt says where a batch was saved.
@@ -183,25 +186,26 @@ func (r Receipt) HasSaved(row int) bool {
 
 // Node is safe for concurrent use.
 type Node struct {
-	cfg           Config
-	logger        *slog.Logger
-	datasets      *dataset.Client
-	memory        *memory.Budget
-	processors    Processors
-	rates         *quota.Rates
-	lookups       lookups
-	overload      *overload
-	congestion    limit.Limiter[shard.TenantID]
-	surges        *surges
-	backlog       backlog
-	batcher       *batcher
-	sequencer     sequencer
-	metrics       *metrics
-	gatherers     atomic.Pointer[place.Table]
-	gathering     drain.Calls
-	slowGatherers *outlier.Detector
-	shunned       sync.Map // from a gatherer's address to the time until which it is passed over
-	heard         sync.Map // from a gatherer's address to when it last saved a batch for this node
+	cfg            Config
+	logger         *slog.Logger
+	datasets       *dataset.Client
+	memory         *memory.Budget
+	processors     Processors
+	rates          *quota.Rates
+	lookups        lookups
+	sampleDatasets sampleDatasets
+	overload       *overload
+	congestion     limit.Limiter[shard.TenantID]
+	surges         *surges
+	backlog        backlog
+	batcher        *batcher
+	sequencer      sequencer
+	metrics        *metrics
+	gatherers      atomic.Pointer[place.Table]
+	gathering      drain.Calls
+	slowGatherers  *outlier.Detector
+	shunned        sync.Map // from a gatherer's address to the time until which it is passed over
+	heard          sync.Map // from a gatherer's address to when it last saved a batch for this node
 	// peers are the other ingest nodes.
 	peers atomic.Pointer[[]place.Node]
 }

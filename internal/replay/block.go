@@ -41,7 +41,7 @@ func (r StoredBlock) Column(i int) (*block.Column, error) {
 
 // CheckHeader catches a blob that is intact, but is not the block that the log names.
 func CheckHeader(h *block.Header, b *shard.Block) error {
-	if h.Rows != int(b.Rows) || h.Bytes != int64(b.Bytes) || h.MinTime != int64(b.MinTime) || h.MaxTime != int64(b.MaxTime) {
+	if h.Rows != int(b.Rows) || h.Bytes != int64(b.Bytes) || h.MinTime != int64(b.MinTime) || h.MaxTime != int64(b.MaxTime) || h.Series != int(b.Series) || h.Keys != b.Keys {
 		return fmt.Errorf("%w: its header differs from its record", block.ErrDamaged)
 	}
 	return nil

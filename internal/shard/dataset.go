@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/block"
 )
 
 // MaxFields is how many field names a shard lists for one dataset.
@@ -24,6 +25,9 @@ type Upload struct {
 	HeaderBytes      uint32        // how much of the blob's start is needed to open it
 	MinTime, MaxTime logtypes.Time // both inclusive
 	Level            uint8         // 0 from ingest; the compactor chooses the rest
+	// Series and Keys are as in block.Header: see samples.go.
+	Series uint32
+	Keys   block.KeyRange
 }
 
 // Block is a live block. It never changes.

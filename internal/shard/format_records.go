@@ -325,7 +325,7 @@ func codeUpload(c *codec.Codec, u *Upload) {
 	codec.Number(c, &u.HeaderBytes)
 	codec.Signed(c, &u.MinTime)
 	codec.Signed(c, &u.MaxTime)
-	codec.Number(c, &u.Level)
+	codeLevel(c, u)
 	c.Require(u.Rows > 0 && u.MinTime <= u.MaxTime)
 }
 

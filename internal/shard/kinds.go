@@ -118,6 +118,7 @@ var kinds = [256]kindInfo{
 	175: question[AskService](),
 	182: question[AskSource](),
 	183: question[AskSources](),
+	207: question[AskSamples](),
 	220: question[AskForgotten](),
 	221: question[AskErased](),
 	227: question[AskClaims](),

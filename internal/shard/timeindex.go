@@ -23,6 +23,7 @@ const zoneBlocks = 64
 type zone struct {
 	first, last      BlockID
 	minTime, maxTime logtypes.Time
+	hasSamples       bool
 }
 
 // indexBlocks brings d.zones up to date. Copies of d share the slice, so it only
@@ -42,6 +43,7 @@ func (d *Dataset) indexBlocks() {
 		for _, b := range run {
 			z.minTime, z.maxTime = min(z.minTime, b.MinTime), max(z.maxTime, b.MaxTime)
 		}
+		z.hasSamples = slices.ContainsFunc(run, isSamples)
 		d.zones = append(d.zones, z)
 	}
 }

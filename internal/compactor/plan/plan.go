@@ -128,9 +128,10 @@ func (p Policy) Jobs(d *shard.Dataset, now logtypes.Time, busy func(shard.BlockI
 type cohort struct {
 	history uint64
 	epoch   shard.Epoch
+	samples bool
 }
 
-func cohortOf(b *shard.Block) cohort { return cohort{b.History, b.Vintage.Epoch} }
+func cohortOf(b *shard.Block) cohort { return cohort{b.History, b.Vintage.Epoch, b.IsSamples()} }
 
 func (p Policy) jobsIn(c cohort, d *shard.Dataset, now logtypes.Time, busy func(shard.BlockID) bool) []Job {
 	var fresh []*shard.Block
@@ -208,7 +209,7 @@ func (p Policy) gatheredAt(fresh []*shard.Block, spread time.Duration) logtypes.
 		if b.Added <= began.Add(p.Fresh/2) {
 			earlyRows = rows
 		}
-		if rows >= gatherRows || i+1 >= gatherBlocks {
+		if rows >= gatherRows && !b.IsSamples() || i+1 >= gatherBlocks {
 			return b.Added
 		}
 	}
@@ -221,11 +222,19 @@ func (p Policy) gatheredAt(fresh []*shard.Block, spread time.Duration) logtypes.
 
 // Memory is about what a block takes while it is merged: itself, its decoded text
 // and its output, and scratch space by the row.
-func Memory(b *shard.Block) int64 { return 4*int64(b.Bytes) + int64(b.Rows)*block.MergeBytesPerRow }
+func Memory(b *shard.Block) int64 {
+	if b.IsSamples() {
+		return sampleMemory(b)
+	}
+	return 4*int64(b.Bytes) + int64(b.Rows)*block.MergeBytesPerRow
+}
 
 // fit returns how many of the blocks one job can take, and whether that is all
 // that it has room for.
 func (p Policy) fit(blocks []*shard.Block) (n int, full bool) {
+	if blocks[0].IsSamples() {
+		return p.fitSamples(blocks)
+	}
 	var rows, bytes uint64
 	var memory int64
 	for i, b := range blocks {
@@ -248,6 +257,8 @@ type group struct {
 	bucket int64
 	// regrouped is levelRegrouped, or zero.
 	regrouped Level
+	// keys is zero unless the blocks are of samples.
+	keys block.KeyRange
 }
 
 func (p Policy) quiet(tier int) time.Duration {
@@ -261,14 +272,15 @@ func (p Policy) quiet(tier int) time.Duration {
 // addToGroup leaves out a block that is kept.
 func (p Policy) addToGroup(groups map[group][]*shard.Block, b *shard.Block, now logtypes.Time) {
 	level := Level(b.Level)
-	if b.Rows < KeepRows && b.Bytes < keepBytes && !level.isFull() && (!level.IsRegrouped() || b.Rows < keepBucketRows) {
+	isSmall := b.Rows < KeepRows && b.Bytes < keepBytes && (!level.IsRegrouped() || b.Rows < keepBucketRows)
+	if !level.isFull() && (isSmall || b.IsSamples() && !keepsSamples(b)) {
 		g := p.groupOf(b, now)
 		groups[g] = append(groups[g], b)
 	}
 }
 
 func (p Policy) groupOf(b *shard.Block, now logtypes.Time) group {
-	g := group{lane: Level(b.Level).lane(), tier: Level(b.Level).tier(), regrouped: Level(b.Level) & levelRegrouped}
+	g := group{lane: Level(b.Level).lane(), tier: Level(b.Level).tier(), regrouped: Level(b.Level) & levelRegrouped, keys: b.Keys}
 	// A block that found no company moves up to the wider buckets by age.
 	for g.tier < len(buckets)-1 && now > b.Added.Add(10*p.quiet(g.tier)) {
 		g.tier++
@@ -289,6 +301,9 @@ func (p Policy) appendMerges(jobs []Job, g group, blocks []*shard.Block) []Job {
 	if g.lane == Main {
 		fanIn = mainFanIn
 		slices.SortFunc(blocks, func(a, b *shard.Block) int { return cmp.Compare(a.MinTime, b.MinTime) })
+	}
+	if blocks[0].IsSamples() {
+		fanIn = sampleFanIn
 	}
 	for len(blocks) > 1 {
 		n, full := p.fit(blocks)

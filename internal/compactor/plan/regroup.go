@@ -82,7 +82,7 @@ func (p Policy) regroupingOf(d *shard.Dataset, now logtypes.Time) *regrouping {
 
 // take reports whether b is one of a cell's blocks.
 func (r *regrouping) take(b *shard.Block) bool {
-	if r == nil || Level(b.Level).lane() != Main || Level(b.Level).IsRegrouped() || b.MinTime < 0 || b.MaxTime > r.latest {
+	if r == nil || b.IsSamples() || Level(b.Level).lane() != Main || Level(b.Level).IsRegrouped() || b.MinTime < 0 || b.MaxTime > r.latest {
 		return false
 	}
 	end := (b.MinTime/logtypes.Time(r.Cell) + 1) * logtypes.Time(r.Cell)

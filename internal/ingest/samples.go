@@ -1,0 +1,161 @@
+package ingest
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/pool"
+	"github.com/lanternwatch/shardlog/internal/base/version"
+	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/event"
+	"github.com/lanternwatch/shardlog/internal/event/samples"
+	"github.com/lanternwatch/shardlog/internal/quota"
+	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/writer"
+)
+
+// A batch of samples has no key and no marks. Readers count a series' sample once, however often it was saved.
+
+// ErrNoSamples ends a batch of which no sample can be saved. Its Tally says why.
+var ErrNoSamples = apierr.New(apierr.BadEvent, "the request has no sample that can be saved")
+
+// errMixed breaks up a group.
+var errMixed = errors.New("samples share no block with other events")
+
+var seriesBuilders pool.Of[block.SeriesBuilder]
+
+func isOfSamples(b *batch) bool { return b.format.IsSamples() }
+
+// buildSamples is the rest of build for a group that has samples.
+func (n *Node) buildSamples(batches []*batch, work *workspace) (*writer.Block, error) {
+	if slices.ContainsFunc(batches, func(b *batch) bool { return !isOfSamples(b) }) {
+		return nil, errMixed
+	}
+	series := seriesBuilders.Get()
+	defer func() {
+		if series.Size() <= 3*fullBytes {
+			series.Reset()
+			seriesBuilders.Put(series)
+		}
+	}()
+	for _, b := range batches {
+		if err := n.parseSamples(series, b, work); err != nil {
+			return nil, err
+		}
+	}
+	data, err := series.Encode(block.Fast)
+	if errors.Is(err, block.ErrTooLarge) {
+		return nil, apierr.New(apierr.TooLarge, "%w", err)
+	} else if err != nil {
+		return nil, apierr.New(apierr.Internal, "%w", err)
+	}
+	out, err := describeFor(data, batches)
+	if err != nil {
+		return nil, err
+	}
+	batches[0].held.Adjust(len(data))
+	if len(batches) == 1 {
+		batches[0].own = out
+	}
+	return out, nil
+}
+
+func (n *Node) parseSamples(series *block.SeriesBuilder, b *batch, work *workspace) (err error) {
+	*b.tally, err = samples.Parse(series, samples.Body{
+		Format: b.format, Data: b.text, MaxValueBytes: int(n.cfg.Limits(b.tenant.ID).Get(quota.ValueBytes)), Reserve: work.unfold,
+	})
+	switch {
+	case errors.Is(err, samples.ErrMalformed):
+		return apierr.New(apierr.BadRequest, "%w", err)
+	case errors.Is(err, event.ErrTooLarge):
+		return apierr.New(apierr.TooLarge, "%w", err)
+	case err != nil:
+		return err
+	case b.tally.Saved == 0:
+		return ErrNoSamples
+	}
+	b.rows = b.tally.Saved
+	if !b.charged {
+		n.metrics.bodyBytes.Add(float64(len(b.text)))
+		err = n.chargeRates(b)
+		b.charged = err == nil
+	}
+	return err
+}
+
+// sampleDatasets says when each dataset was last seen to take samples.
+type sampleDatasets struct {
+	mu   sync.Mutex
+	seen map[shard.DatasetID]time.Time
+}
+
+// recall is false for a dataset that is not known to take samples. Of the callers that find the news old, one gets isDue.
+func (s *sampleDatasets) recall(id shard.DatasetID) (takes, isDue bool) {
+	const life = 2 * time.Second
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	seen, takes := s.seen[id]
+	if isDue = time.Since(seen) > life; takes && isDue {
+		s.seen[id] = time.Now()
+	}
+	return takes, isDue
+}
+
+func (s *sampleDatasets) note(id shard.DatasetID, takes bool) {
+	const most = 1 << 16
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.seen == nil || len(s.seen) >= most {
+		s.seen = map[shard.DatasetID]time.Time{}
+	}
+	if s.seen[id] = time.Now(); !takes {
+		delete(s.seen, id)
+	}
+}
+
+// admitSamples keeps samples out of a dataset that is in use for other events, whose counts they would change.
+func (n *Node) admitSamples(ctx context.Context, id shard.DatasetID) error {
+	if n.datasets.ClusterVersion() < version.V4 {
+		return apierr.New(apierr.Unavailable, "metrics need cluster version 4: run 'shardlog upgrade finalize'").After(5 * time.Second)
+	}
+	took, isDue := n.sampleDatasets.recall(id)
+	if !isDue {
+		return nil
+	}
+	timeout := n.cfg.SaveTimeout
+	if took {
+		timeout = receiptTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	takes, err := n.takesSamples(ctx, id)
+	switch {
+	case err != nil && took: // The batch may be for another shard.
+		return nil
+	case err != nil:
+		return apierr.New(apierr.Unavailable, "the dataset cannot be read at present: %w", err)
+	}
+	n.sampleDatasets.note(id, takes)
+	if !takes {
+		return apierr.New(apierr.BadRequest, "the dataset %q has events that are not samples: name another in the header Shardlog-Dataset", id.Name)
+	}
+	return nil
+}
+
+func (n *Node) takesSamples(ctx context.Context, id shard.DatasetID) (bool, error) {
+	isEmpty := true
+	for i, span := 0, uint32(1); i < int(span); i++ {
+		q := shard.AskSamples{Dataset: id}
+		if _, err := shard.Ask(ctx, n.datasets.Log, n.datasets.Layout.ReadSet(id, span)[i], &q); err != nil || q.HasSamples {
+			return q.HasSamples, err
+		}
+		if isEmpty = isEmpty && !q.HasBlocks; i == 0 {
+			span = q.Span
+		}
+	}
+	return isEmpty, nil
+}
