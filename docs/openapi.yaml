@@ -291,6 +291,85 @@ paths:
         default: {description: "As OTLP has it", content: {application/x-protobuf: {}, application/json: {}}}
   /v1/traces:
     post: {operationId: exportTraces, summary: OTLP traces (ingest), parameters: *otlpParameters, requestBody: *otlpRequest, responses: *otlpResponses}
+  /api/v1/write:
+    post:
+      operationId: remoteWrite
+      summary: Prometheus's remote write, versions 1 and 2 (ingest)
+      parameters: *otlpParameters
+      requestBody: {required: true, content: {application/x-protobuf: {}}}
+      responses: {"204": {description: Saved; see metrics.md}, default: {description: As Prometheus has it, content: {text/plain: {}}}}
+  /api/v1/query:
+    parameters:
+      - {name: Shardlog-Dataset, in: header, schema: {$ref: "#/components/schemas/DatasetName"}}
+      - {name: query, in: query, schema: {type: string}}
+      - {name: time, in: query, schema: {type: string}}
+      - {name: timeout, in: query, schema: {type: string}}
+      - {name: limit, in: query, schema: {type: string}}
+      - {name: lookback_delta, in: query, schema: {type: string}}
+    get:
+      operationId: promQuery
+      summary: PromQL at one time (query)
+      responses: &promResponses
+        "200": {description: "As Prometheus has it, with positions; see metrics.md", content: {application/json: {}}}
+        default: {description: "As Prometheus has it, with code and missing_shards", content: {application/json: {}}}
+    post:
+      operationId: promQueryByPost
+      summary: The same (query)
+      requestBody: &promForm {content: {application/x-www-form-urlencoded: {}}}
+      responses: *promResponses
+  /api/v1/query_range:
+    parameters:
+      - {name: Shardlog-Dataset, in: header, schema: {$ref: "#/components/schemas/DatasetName"}}
+      - {name: query, in: query, schema: {type: string}}
+      - {name: start, in: query, schema: {type: string}}
+      - {name: end, in: query, schema: {type: string}}
+      - {name: step, in: query, schema: {type: string}}
+      - {name: timeout, in: query, schema: {type: string}}
+      - {name: limit, in: query, schema: {type: string}}
+      - {name: lookback_delta, in: query, schema: {type: string}}
+    get: {operationId: promQueryRange, summary: PromQL over a range of times (query), responses: *promResponses}
+    post: {operationId: promQueryRangeByPost, summary: The same (query), requestBody: *promForm, responses: *promResponses}
+  /api/v1/series:
+    parameters:
+      - {name: Shardlog-Dataset, in: header, schema: {$ref: "#/components/schemas/DatasetName"}}
+      - {name: "match[]", in: query, schema: {type: array, items: {type: string}}}
+      - {name: start, in: query, schema: {type: string}}
+      - {name: end, in: query, schema: {type: string}}
+      - {name: limit, in: query, schema: {type: string}}
+      - {name: timeout, in: query, schema: {type: string}}
+    get: {operationId: promSeries, summary: The series that match (query), responses: *promResponses}
+    post: {operationId: promSeriesByPost, summary: The same (query), requestBody: *promForm, responses: *promResponses}
+  /api/v1/labels:
+    parameters:
+      - {name: Shardlog-Dataset, in: header, schema: {$ref: "#/components/schemas/DatasetName"}}
+      - {name: "match[]", in: query, schema: {type: array, items: {type: string}}}
+      - {name: start, in: query, schema: {type: string}}
+      - {name: end, in: query, schema: {type: string}}
+      - {name: limit, in: query, schema: {type: string}}
+      - {name: timeout, in: query, schema: {type: string}}
+    get: {operationId: promLabels, summary: The names of labels (query), responses: *promResponses}
+    post: {operationId: promLabelsByPost, summary: The same (query), requestBody: *promForm, responses: *promResponses}
+  /api/v1/label/{name}/values:
+    parameters:
+      - {name: Shardlog-Dataset, in: header, schema: {$ref: "#/components/schemas/DatasetName"}}
+      - {name: name, in: path, required: true, schema: {type: string}}
+      - {name: "match[]", in: query, schema: {type: array, items: {type: string}}}
+      - {name: start, in: query, schema: {type: string}}
+      - {name: end, in: query, schema: {type: string}}
+      - {name: limit, in: query, schema: {type: string}}
+      - {name: timeout, in: query, schema: {type: string}}
+    get: {operationId: promLabelValues, summary: A label's values (query), responses: *promResponses}
+    post: {operationId: promLabelValuesByPost, summary: The same (query), requestBody: *promForm, responses: *promResponses}
+  /api/v1/status/buildinfo:
+    parameters:
+      - {name: Shardlog-Dataset, in: header, schema: {$ref: "#/components/schemas/DatasetName"}}
+    get: {operationId: promBuild, summary: The version of Prometheus's engine (query), responses: *promResponses}
+    post: {operationId: promBuildByPost, summary: The same (query), requestBody: *promForm, responses: *promResponses}
+  /api/v1/metadata:
+    parameters:
+      - {name: Shardlog-Dataset, in: header, schema: {$ref: "#/components/schemas/DatasetName"}}
+    get: {operationId: promMetadata, summary: An empty list of metrics' types and help (query), responses: *promResponses}
+    post: {operationId: promMetadataByPost, summary: The same (query), requestBody: *promForm, responses: *promResponses}
   /loki/api/v1/push:
     post:
       operationId: lokiPush
@@ -958,6 +1037,8 @@ components:
         stored_bytes: {$ref: "#/components/schemas/Count"}
         partitions_used: {$ref: "#/components/schemas/Count"}
         alert_queries_per_minute: {$ref: "#/components/schemas/Count"}
+        query_series: {$ref: "#/components/schemas/Count"}
+        query_samples: {$ref: "#/components/schemas/Count"}
         remembered_keys: {$ref: "#/components/schemas/Count"}
         sources: {$ref: "#/components/schemas/Count"}
         dashboard_bytes: {$ref: "#/components/schemas/Count"}

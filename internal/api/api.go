@@ -23,6 +23,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/flight"
 	"github.com/lanternwatch/shardlog/internal/gateway/elastic"
 	"github.com/lanternwatch/shardlog/internal/gateway/intake"
+	"github.com/lanternwatch/shardlog/internal/gateway/prom"
 	"github.com/lanternwatch/shardlog/internal/operator"
 	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/shard"
@@ -120,6 +121,7 @@ func NewHandler(cfg Config, log *slog.Logger, metrics *prometheus.Registry) http
 	if cfg.Writes != nil {
 		s.routeWrites()
 		s.routeShippers()
+		s.routeRemoteWrite()
 		s.routeAlertWrites()
 		s.routeAdminWrites()
 		s.routePeopleWrites()
@@ -127,6 +129,7 @@ func NewHandler(cfg Config, log *slog.Logger, metrics *prometheus.Registry) http
 	if cfg.Reads != nil {
 		web.Route(s.mux)
 		s.routeReads()
+		s.routePromQL()
 		s.routeAlertReads()
 		s.routeAdminReads()
 		s.routePeopleReads()
@@ -150,7 +153,7 @@ var cancelPath = regexp.MustCompile(`^/v1/(tenants/[^/]+/)?queries/`)
 // RoleFor returns the role that answers a call: query if it reads, ingest if it writes.
 func RoleFor(r *http.Request) cluster.Role {
 	cancels := r.Method == http.MethodDelete && cancelPath.MatchString(r.URL.Path)
-	if r.Method == http.MethodGet || r.Method == http.MethodHead || r.URL.Path == "/v1/query" || r.URL.Path == exportPath || isTail(r) || cancels {
+	if r.Method == http.MethodGet || r.Method == http.MethodHead || r.URL.Path == "/v1/query" || r.URL.Path == exportPath || isTail(r) || cancels || prom.IsQuery(r.URL.Path) {
 		return cluster.Query
 	}
 	return cluster.Ingest

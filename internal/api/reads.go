@@ -13,6 +13,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/control"
+	"github.com/lanternwatch/shardlog/internal/gateway/prom"
 	"github.com/lanternwatch/shardlog/internal/httpserver"
 	"github.com/lanternwatch/shardlog/internal/query"
 	"github.com/lanternwatch/shardlog/internal/shard"
@@ -21,6 +22,7 @@ import (
 
 // Reads is what a query node does.
 type Reads interface {
+	prom.Store
 	Query(context.Context, query.Tenant, query.Request) (*query.Answer, error)
 	Describe(ctx context.Context, tenant query.Tenant, dataset string) (*query.Description, error)
 	Datasets(context.Context, query.Tenant) ([]string, error)

@@ -13,6 +13,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/gateway/elastic"
 	"github.com/lanternwatch/shardlog/internal/gateway/loki"
 	"github.com/lanternwatch/shardlog/internal/gateway/otlp"
+	"github.com/lanternwatch/shardlog/internal/gateway/prom"
 )
 
 type errorWriter = func(http.ResponseWriter, *http.Request, error)
@@ -100,6 +101,10 @@ func shipperErrorWriter(r *http.Request) errorWriter {
 		return elastic.WriteError
 	case r.URL.Path == loki.PushPath:
 		return loki.WriteError
+	case r.URL.Path == prom.WritePath:
+		return prom.WriteError
+	case prom.IsQuery(r.URL.Path):
+		return prom.WriteQueryError
 	}
 	return nil
 }

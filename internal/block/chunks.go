@@ -288,3 +288,25 @@ func (k *Chunk) AppendTo(s *Samples) error {
 	s.Times, s.Values = times, values
 	return nil
 }
+
+// CountBetween counts the samples with times from least to greatest, which is at most MaxMillis. It may use scratch.
+func (k *Chunk) CountBetween(least, greatest int64, scratch *[]int64) (int, error) {
+	c := cursor{data: k.Times}
+	first := k.Base + int64(c.uvarint())
+	step := int64(1)
+	if k.Count > 1 {
+		step = 0
+		if head := c.byte(); head&evenSteps != 0 {
+			step = c.varint() << (head & 63)
+		}
+	}
+	if step > 0 && step <= MaxMillis && !c.failed() { // as most scrapes are
+		upTo := func(time int64) int64 { return min(max(time-first+step, 0)/step, int64(k.Count)) }
+		return int(max(upTo(greatest)-upTo(least-1), 0)), nil
+	}
+	times, err := k.AppendTimes((*scratch)[:0])
+	from, _ := slices.BinarySearch(times, least)
+	to, _ := slices.BinarySearch(times, greatest+1)
+	*scratch = times[:0]
+	return max(to-from, 0), err
+}

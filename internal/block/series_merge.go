@@ -9,8 +9,8 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/intern"
 )
 
-// SeriesMergeBytes is about the memory that MergeSeries takes for each series of each input, with that input's table.
-const SeriesMergeBytes = 160
+// SeriesTableBytes is about the memory that a SeriesTable takes for each series, and SeriesMergeBytes that with what MergeSeries adds.
+const SeriesTableBytes, SeriesMergeBytes = 80, 160
 
 // SeriesLayout says how MergeSeries divides its series between blocks.
 type SeriesLayout struct {

@@ -232,3 +232,19 @@ func (v *VisibleSeries) AppendTo(s *Samples, i int) error {
 
 // errSamples keeps a merge of events from making events of samples, whose repeats would then count.
 var errSamples = errors.New("a block of samples can be merged only by series")
+
+// LabelValues decodes just the values that a label has in a block of samples, given all of its bytes. It may have none.
+func (h *Header) LabelValues(data []byte, label string) (*Strings, error) {
+	values := Column{Direct: true}
+	if i, end := h.Find(FieldOfLabel(label)); i < end {
+		e, d := h.entry(i), new(decoder)
+		d.split(&e, h.Rows, 0, 1, data[h.places[i].offset:][:e.length])
+		if d.readRuns(&e, h.Rows); !d.failed() {
+			d.readDictionary(&values, &e)
+		}
+		if d.failed() {
+			return nil, damaged("column %q: %s", e.name, d.failure)
+		}
+	}
+	return &values.Dict, nil
+}

@@ -133,6 +133,9 @@ func (e *execution) gather(ctx context.Context, ifWhole bool, shards []logtypes.
 }
 
 func (e *execution) ask(ctx context.Context, ifWhole bool, shards []logtypes.Shard) (nodeReplies, error) {
+	if e.req.Together {
+		return e.askHere(ctx, ifWhole, shards)
+	}
 	fromHome := e.req.Op == leaf.Scan && shards[0] == e.node.layout.Home(e.req.Dataset) && !e.req.Relay && !e.req.ListOnly
 	return fanout.Gather(ctx, e.node.peers, fanout.Query[nodeReply]{
 		ReadTimeout: e.req.ReadTimeout, Usual: e.req.Usual, Direct: e.req.Relay && !e.req.Root || len(e.holders) > 0, Holders: e.holders,

@@ -39,6 +39,9 @@ var finalCodes = []apierr.Code{apierr.QueryTooLarge, apierr.NumericOverflow, api
 // codeOutOfMemory is kept apart from QueryTooLarge, since splitting the query may help.
 const codeOutOfMemory = rpc.CodeUser + 16
 
+// codeSamplesApart is leaf.ErrSamplesApart, which only cluster version 4 can meet.
+const codeSamplesApart = rpc.CodeUser + 17
+
 // codeOtherDialect is leaf.ErrOtherDialect. It and those above it are no failures.
 const codeOtherDialect = rpc.CodeUser + 31
 
@@ -56,6 +59,8 @@ func finalErrorOf(err error) error {
 	switch i := int(remote.Code) - int(rpc.CodeUser); {
 	case remote.Code == codeOutOfMemory:
 		return budget.ErrTooLarge
+	case remote.Code == codeSamplesApart:
+		return leaf.ErrSamplesApart
 	case remote.Code == rpc.CodeDeadline:
 		return errTimeout
 	case i >= 0 && i < len(finalCodes):
@@ -114,6 +119,9 @@ func (n *Node) handle(ctx context.Context, body []byte, serve func(context.Conte
 	}
 	if isOutOfMemory(err) {
 		return nil, rpc.Errorf(codeOutOfMemory, "%v", err)
+	}
+	if errors.Is(err, leaf.ErrSamplesApart) {
+		return nil, rpc.Errorf(codeSamplesApart, "%v", err)
 	}
 	f := n.classify(err)
 	if i := slices.Index(finalCodes, f.Code); i >= 0 {

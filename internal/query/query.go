@@ -182,9 +182,13 @@ func (n *Node) runPlan(ctx context.Context, tenant Tenant, req Request, plan *sq
 	splittable := !req.onePass && passes.Splittable(plan)
 	whole.ListOnly = time.Since(outOfMemory) < splitFor && splittable
 	// Each try stands alone, on snapshots of its own, so nothing is held between them.
-	for {
+	for apart := 0; ; {
 		answer, err := n.try(ctx, whole, plan, kind, req)
 		whole.Priority = admit.Begun
+		if errors.Is(err, leaf.ErrSamplesApart) && apart < maxTriesTogether {
+			whole.Together, apart = true, apart+1
+			continue
+		}
 		if isOutOfMemory(err) && !whole.ListOnly && splittable {
 			whole.ListOnly = true
 			n.splitKinds.Put(kind, time.Now(), 1)

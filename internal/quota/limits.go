@@ -50,6 +50,8 @@ const (
 	PartitionsUsed
 	Sources
 	AlertQueriesPerMinute
+	QuerySeries
+	QuerySamples
 
 	limitCount
 )
@@ -92,6 +94,8 @@ var table = [limitCount]struct {
 	RememberedKeys:             {"remembered_keys", 400_000_000, "idempotency keys of batches within the key window"},
 	Sources:                    {"sources", 100_000, "sources"},
 	AlertQueriesPerMinute:      {"alert_queries_per_minute", 1000, "queries with the priority of alerts in a minute, on each query node"},
+	QuerySeries:                {"query_series", 500_000, "series in one PromQL query"},
+	QuerySamples:               {"query_samples", 500_000_000, "samples in one PromQL query"},
 }
 
 // All yields every limit, in the table's order.

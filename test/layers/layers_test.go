@@ -42,7 +42,7 @@ var layers = [][]string{
 // package is above them all, unless it is listed as ".".
 var innerLayers = map[string][][]string{
 	"tools":   {{"cli"}, {"filesource", "kafka"}, {"eventfile"}},
-	"gateway": {{"elastic", "loki", "otlp", "pgwire"}, {"intake"}},
+	"gateway": {{"elastic", "loki", "otlp", "pgwire", "prom"}, {"intake"}},
 	"query": {
 		{"fanout", "leaf", "passes", "spread"},
 		{"views"},
@@ -53,7 +53,7 @@ var innerLayers = map[string][][]string{
 		{"views/grid", "views/tally"},
 		{"scan"},
 		{"blockcache"},
-		{"activity", "memo"},
+		{"activity", "memo", "series"},
 	},
 	"sql":    {{"planner", "inspect"}, {"bind"}, {"legacy"}, {"parse", "functions"}, {"."}, {"automaton", "formatting", "jsontext", "zone"}},
 	"engine": {{"topk"}, {"agg"}, {"dict"}, {"vector"}},
@@ -76,7 +76,7 @@ func innerLayerOf(pkg string) (layer int, listed bool) {
 }
 
 // pure packages decide, and leave I/O to their callers.
-var pure = []string{"shard", "rules", "sql", "sql/parse", "sql/functions", "sql/legacy", "sql/bind", "sql/planner", "sql/inspect", "engine", "engine/topk", "engine/agg", "engine/dict", "engine/vector", "relational", "relational/catalog", "summary", "block", "event", "event/otel", "event/lokipush", "exact", "sketch", "idempotency", "base/value", "log/core", "compactor/plan", "rollback/plan"}
+var pure = []string{"shard", "rules", "sql", "sql/parse", "sql/functions", "sql/legacy", "sql/bind", "sql/planner", "sql/inspect", "engine", "engine/topk", "engine/agg", "engine/dict", "engine/vector", "relational", "relational/catalog", "summary", "block", "event", "event/otel", "event/lokipush", "event/samples", "query/series", "exact", "sketch", "idempotency", "base/value", "log/core", "compactor/plan", "rollback/plan"}
 
 func layerOf(pkg string) (folder string, layer int) {
 	folder, _, _ = strings.Cut(pkg, "/")

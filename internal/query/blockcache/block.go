@@ -29,6 +29,7 @@ const (
 	kindFetched             // a note that a page run was fetched before
 	kindFile                // a page run's file
 	kindPage                // the []byte of a filter or an index at an offset
+	kindSeries              // *block.SeriesTable
 	kindDerived             // what Keep was given
 )
 

@@ -29,7 +29,7 @@ func lifeOf(k kind, value any) tick {
 		return columnLife
 	case kindBytes, kindPage: // Bytes stay longer only if a reader keeps them.
 		return columnLife
-	case kindFetched:
+	case kindFetched, kindSeries:
 		return bytesLife
 	case kindHead:
 		if value.(*head).whole != nil {

@@ -119,7 +119,7 @@ func (r *Reader) Header() *block.Header {
 
 // OpenBytes is how much Open fetches.
 func (b *Block) OpenBytes() int64 {
-	if b.upload.Bytes <= wholeBytes {
+	if b.upload.Bytes <= wholeBytes || b.upload.IsSamples() {
 		return int64(b.upload.Bytes)
 	}
 	return int64(b.upload.HeaderBytes)
@@ -157,6 +157,9 @@ func (b *Block) fetchHead(ctx context.Context, from Getter) (*head, error) {
 	}
 	if header.MinTime != int64(b.upload.MinTime) || header.MaxTime != int64(b.upload.MaxTime) {
 		return nil, fmt.Errorf("%w: its times are not those in the log", block.ErrDamaged)
+	}
+	if header.Series != int(b.upload.Series) || header.Keys != b.upload.Keys {
+		return nil, fmt.Errorf("%w: its series are not those in the log", block.ErrDamaged)
 	}
 	if int64(len(data)) < size {
 		data = nil

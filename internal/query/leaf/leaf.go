@@ -99,11 +99,7 @@ type visit struct {
 // that was committed before the call, or else lists the shard as failed.
 func (l *Leaf) Serve(ctx context.Context, req *Request, resources Resources) (*Reply, error) {
 	v := &visit{Leaf: l, req: req}
-	defer func() {
-		for _, s := range v.held {
-			s.Release()
-		}
-	}()
+	defer v.release()
 	snapshots, err := v.snapshots(ctx, req.Shards, req.Round)
 	if home := v.reply.Home; req.IfWhole && home != nil && int(home.Span) != len(req.Shards) {
 		return &Reply{Home: home}, err
@@ -121,7 +117,7 @@ func (l *Leaf) Serve(ctx context.Context, req *Request, resources Resources) (*R
 	reply := v.reply
 	reply.Read = make([]Reading, len(snapshots))
 	for i := range snapshots {
-		reply.Read[i] = Reading{Shard: snapshots[i].Shard, Position: snapshots[i].Position, Expiry: snapshots[i].Expiry, Generations: snapshots[i].Generations()}
+		reply.Read[i] = readingOf(&snapshots[i])
 		if req.Op == Describe {
 			reply.Contents.addBlocks(snapshots[i].Blocks)
 			if snapshots[i].FieldsTruncated {
@@ -139,6 +135,16 @@ func (l *Leaf) Serve(ctx context.Context, req *Request, resources Resources) (*R
 	return &reply, nil
 }
 
+func (v *visit) release() {
+	for _, s := range v.held {
+		s.Release()
+	}
+}
+
+func readingOf(s *scan.Snapshot) Reading {
+	return Reading{Shard: s.Shard, Position: s.Position, Expiry: s.Expiry, Generations: s.Generations()}
+}
+
 // scan fills in the partial result, and returns the snapshots that it is of.
 func (v *visit) scan(ctx context.Context, snapshots []scan.Snapshot, resources Resources) ([]scan.Snapshot, error) {
 	job := &scan.Job{
@@ -148,6 +154,9 @@ func (v *visit) scan(ctx context.Context, snapshots []scan.Snapshot, resources R
 	}
 	// Each round ends the loop, fails a shard, or uses up a renewal.
 	for round := 0; ; round++ {
+		if err := v.checkSamples(snapshots); err != nil {
+			return nil, err
+		}
 		result, err := v.cfg.Scanner.Scan(ctx, job, snapshots)
 		if err != nil {
 			return nil, err

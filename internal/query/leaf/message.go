@@ -70,6 +70,8 @@ type Request struct {
 	// ListOnly wants the snapshots in place of their partial result. Their blobs are
 	// sure to be there for only as long as Hold lasts.
 	ListOnly bool
+	// Together has the coordinator read all the shards itself: see samples.go. It is never sent.
+	Together bool
 	// Ask is how the partial result is to be encoded.
 	Ask engine.Ask
 }

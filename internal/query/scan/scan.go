@@ -97,6 +97,9 @@ type Job struct {
 	ForRule bool
 	// WarmOnly is as in leaf.Request.
 	WarmOnly bool
+
+	// repeats has the samples that do not count.
+	repeats rowSets
 }
 
 // Stats count what went into a result.
@@ -177,6 +180,13 @@ func (s *Scanner) ScanHere(ctx context.Context, job *Job, snapshots []Snapshot) 
 			}
 		}
 	}
+	if HasSamples(snapshots) {
+		return s.scanSamples(ctx, job, parts)
+	}
+	return s.scanParts(ctx, job, parts)
+}
+
+func (s *Scanner) scanParts(ctx context.Context, job *Job, parts []Part) (Result, error) {
 	shared := engine.Share(job.Plan, func(string) *engine.Dictionary { return nil })
 	if !job.NoDictionaries {
 		shared = s.Share(job.Dataset, job.Plan)

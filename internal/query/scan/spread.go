@@ -23,7 +23,7 @@ type Spreader interface {
 // Scan evaluates the job's plan over exactly the visible rows of the snapshots. An
 // error is the query's, not a shard's.
 func (s *Scanner) Scan(ctx context.Context, job *Job, snapshots []Snapshot) (Result, error) {
-	if job.Spreader != nil {
+	if job.Spreader != nil && !HasSamples(snapshots) {
 		return job.Spreader.Scan(ctx, job, snapshots)
 	}
 	return s.ScanHere(ctx, job, snapshots)

@@ -84,7 +84,7 @@ func (w *worker) evaluate(ctx context.Context, t *task) error {
 	}
 	w.stats.BlocksScanned++
 	w.stats.RowsScanned += t.rowsToRead()
-	hidden := t.hidden.set(t.Block)
+	hidden := w.leftOut(t)
 	for w.source.reader = range t.narrowed.Parts() {
 		b := w.source.block(hidden)
 		b.Absent, b.Hits, b.Chosen, b.Notes = t.absent, t.hits, w.source.reader != &t.narrowed, t.entry

@@ -24,7 +24,7 @@ import (
 // views where it can. Unless the job is Held, it may move on to later snapshots, which
 // the result then has.
 func (m *Manager) Scan(ctx context.Context, job *scan.Job, snapshots []scan.Snapshot) (scan.Result, error) {
-	if job.NoResultCache || !policy.CanHaveView(job.Plan) {
+	if job.NoResultCache || !policy.CanHaveView(job.Plan) || scan.HasSamples(snapshots) {
 		return m.cfg.Scanner.Scan(ctx, job, snapshots)
 	}
 	// All groups are observed before any is read, so that their builds run side by side.

@@ -1,0 +1,37 @@
+package api
+
+import (
+	"net/http"
+
+	"github.com/lanternwatch/shardlog/internal/base/access"
+	"github.com/lanternwatch/shardlog/internal/control"
+	"github.com/lanternwatch/shardlog/internal/gateway/prom"
+)
+
+func (s *server) routeRemoteWrite() {
+	s.handleShipper("POST "+prom.WritePath, prom.WriteError, func(r *http.Request, t control.Grant) (any, error) {
+		return prom.Write(s.Intake, r, ingestTenant(t))
+	})
+}
+
+func (s *server) routePromQL() {
+	engine := prom.NewEngine(s.Reads)
+	for path, call := range prom.Calls {
+		for _, method := range []string{http.MethodGet, http.MethodPost} {
+			s.handleWith(method+" "+path, func(r *http.Request) (any, error) {
+				if _, password, isBasic := r.BasicAuth(); isBasic {
+					r.Header.Set("Authorization", "Bearer "+password)
+				}
+				grant, err := s.authorize(r, access.Query)
+				if unverified(r.Context(), err) {
+					s.Reads.CountUnverified()
+				}
+				if err != nil {
+					return nil, err
+				}
+				defer s.bodies.charge(r, grant.Tenant.ID).close()
+				return call(engine, r, reader(grant))
+			}, prom.WriteQueryError)
+		}
+	}
+}

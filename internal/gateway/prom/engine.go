@@ -1,0 +1,172 @@
+// Package prom speaks Prometheus's protocols: remote write, and the HTTP API for queries. PromQL runs on Prometheus's
+// own engine, over the store's samples. docs/metrics.md is its contract.
+package prom
+
+import (
+	"context"
+	"errors"
+	"math/bits"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"github.com/lanternwatch/shardlog/internal/admit/budget"
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/query"
+)
+
+const (
+	// subqueryStep is for a subquery that gives none. It is Prometheus's default interval for evaluations.
+	subqueryStep = time.Minute
+	// maxNotes bounds an answer's warnings, and its infos, as in Prometheus.
+	maxNotes = 10
+)
+
+// ErrExecution is in the error of a query that is well formed, but that can't be evaluated over its samples.
+var ErrExecution = errors.New("execution")
+
+// language has the functions and syntax that Prometheus calls experimental too. They change the meaning of no other query.
+var language = parser.NewParser(parser.Options{
+	EnableExperimentalFunctions: true, ExperimentalDurationExpr: true, EnableExtendedRangeSelectors: true, EnableBinopFillModifiers: true,
+})
+
+// Parse reads an expression as queries do. Its error is an apierr.BadQuery.
+func Parse(expr string) (parser.Expr, error) {
+	parsed, err := language.ParseExpr(expr)
+	if err != nil {
+		return nil, apierr.New(apierr.BadQuery, "%w", err)
+	}
+	return parsed, nil
+}
+
+// Store is what a query node does.
+type Store interface {
+	ReadSamples(context.Context, query.Tenant, query.SampleRequest, func(context.Context, *query.SampleReader) error) (query.SampleReading, error)
+}
+
+// Engine evaluates PromQL. It is safe for concurrent use.
+type Engine struct {
+	store Store
+	// byPoints has a *promql.Engine for each bound on the values that a query may hold at once.
+	byPoints sync.Map
+}
+
+// NewEngine returns an engine over a store.
+func NewEngine(store Store) *Engine { return &Engine{store: store} }
+
+// engineFor returns one whose queries' values fit in some memory. Rounding that down keeps the engines few.
+func (e *Engine) engineFor(memoryBytes int64) *promql.Engine {
+	const keptBits = 3
+	points := uint(max(memoryBytes/bytesPerPoint, 1))
+	dropped := max(bits.Len(points)-keptBits, 0)
+	points = points >> dropped << dropped
+	engine, made := e.byPoints.Load(points)
+	if !made {
+		engine, _ = e.byPoints.LoadOrStore(points, promql.NewEngine(promql.EngineOpts{
+			MaxSamples: int(points), Timeout: query.MaxTimeout + time.Minute, Parser: language, EnableAtModifier: true, EnableNegativeOffset: true,
+			NoStepSubqueryIntervalFn: func(int64) int64 { return subqueryStep.Milliseconds() },
+		}))
+	}
+	return engine.(*promql.Engine)
+}
+
+// Request is one query.
+type Request struct {
+	query.SampleRequest
+	Expr string
+	// Time is that of an instant query, or zero for the cluster's. A range query goes from there to End in steps.
+	Time, End time.Time
+	Step      time.Duration
+	// Lookback is how far back a selector looks for a sample, five minutes if it is zero.
+	Lookback time.Duration
+}
+
+// Result is the answer to a query.
+type Result struct {
+	Value parser.Value
+	// Warnings has the engine's, and then the Reading's.
+	Warnings, Infos []string
+	Reading         query.SampleReading
+}
+
+// Instant evaluates an expression at one time. Errors are of package apierr.
+func (e *Engine) Instant(ctx context.Context, tenant query.Tenant, req Request) (*Result, error) {
+	req.Step = 0
+	var value parser.Value
+	result, err := e.evaluate(ctx, tenant, req, func(v parser.Value, _ *query.SampleReader) error {
+		if matrix, isPooled := v.(promql.Matrix); isPooled {
+			matrix = slices.Clone(matrix)
+			for i := range matrix {
+				matrix[i].Floats = slices.Clone(matrix[i].Floats)
+			}
+			v = matrix
+		}
+		value = v
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	result.Reading.Release()
+	result.Value = value
+	return result, nil
+}
+
+// evaluate gives use the value, which is good only during that call. The caller must release the result's reading.
+func (e *Engine) evaluate(ctx context.Context, tenant query.Tenant, req Request, use func(parser.Value, *query.SampleReader) error) (result *Result, err error) {
+	result, req.Text = new(Result), req.Expr
+	result.Reading, err = e.store.ReadSamples(ctx, tenant, req.SampleRequest, func(ctx context.Context, r *query.SampleReader) error {
+		s := &snapshot{ctx: ctx, reader: r, steps: 1}
+		q, err := e.prepare(s, req)
+		if err != nil {
+			return apierr.New(apierr.BadQuery, "invalid parameter \"query\": %w", err)
+		}
+		defer q.Close()
+		out := q.Exec(ctx)
+		if _, tooMany := errors.AsType[promql.ErrTooManySamples](out.Err); tooMany {
+			return budget.ErrTooLarge
+		}
+		switch {
+		case s.failure != nil:
+			return s.failure
+		case out.Err != nil:
+			return executionError(out.Err)
+		}
+		result.Warnings, result.Infos = out.Warnings.AsStrings(req.Expr, maxNotes, maxNotes)
+		return use(out.Value, r)
+	})
+	if err != nil {
+		return nil, explain(err)
+	}
+	result.Warnings = append(result.Warnings, result.Reading.Warnings...)
+	return result, nil
+}
+
+// explain replaces advice that is meant for SQL.
+func explain(err error) error {
+	if errors.Is(err, budget.ErrTooLarge) {
+		return apierr.New(apierr.QueryTooLarge, "the query needs more memory than one may hold: select fewer series, or use a shorter range or a longer step")
+	}
+	return err
+}
+
+func executionError(cause error) error {
+	f := apierr.New(apierr.BadQuery, "%w: %w", ErrExecution, cause)
+	f.Message = cause.Error()
+	return f
+}
+
+func (e *Engine) prepare(s *snapshot, req Request) (promql.Query, error) {
+	engine, options := e.engineFor(s.reader.MemoryLimit()), promql.NewPrometheusQueryOpts(false, req.Lookback)
+	if req.Step > 0 {
+		s.steps = int64(req.End.Sub(req.Time)/req.Step) + 1
+		return engine.NewRangeQuery(s.ctx, s, options, req.Expr, req.Time, req.End, req.Step)
+	}
+	if req.Time.IsZero() {
+		req.Time = s.reader.Now
+	}
+	return engine.NewInstantQuery(s.ctx, s, options, req.Expr, req.Time)
+}

@@ -1,0 +1,193 @@
+package prom
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sort"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/storage"
+	"github.com/prometheus/prometheus/tsdb/chunkenc"
+	"github.com/prometheus/prometheus/util/annotations"
+
+	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/query"
+	"github.com/lanternwatch/shardlog/internal/query/series"
+)
+
+const (
+	// bytesPerPoint is what the engine takes for one value of one series, and bytesPerSeries about the rest of what it keeps of a series.
+	bytesPerPoint, bytesPerSeries = 16, 256
+	// samplesPerTurn are about a millisecond's work.
+	samplesPerTurn = 1 << 15
+)
+
+// snapshot is a storage.Queryable whose selectors all read one snapshot. It is for one query.
+type snapshot struct {
+	ctx    context.Context
+	reader *query.SampleReader
+	// failure is the store's first error. The engine would make it part of a text.
+	failure error
+	// steps is the most values that the engine may keep of a series.
+	steps int64
+	// unyielded counts the samples since the last turn, and decodedBytes is what has been charged for the longest series.
+	unyielded    int
+	decodedBytes int64
+}
+
+type querier struct {
+	*snapshot
+	least, greatest int64
+}
+
+func (s *snapshot) Querier(least, greatest int64) (storage.Querier, error) {
+	return &querier{s, least, greatest}, nil
+}
+
+func (s *snapshot) fail(err error) error {
+	s.failure = cmp.Or(s.failure, err)
+	return err
+}
+
+func (q *querier) Close() error { return nil }
+
+func selectorOf(matchers []*labels.Matcher, least, greatest int64) series.Selector {
+	s := series.Selector{Least: least, Greatest: greatest}
+	for _, m := range matchers {
+		matcher := series.Matcher{Label: m.Name, Matches: m.Matches}
+		switch m.Type {
+		case labels.MatchEqual:
+			matcher.Among = []string{m.Value}
+		case labels.MatchRegexp:
+			matcher.Among = m.SetMatches()
+		}
+		s.Matchers = append(s.Matchers, matcher)
+	}
+	return s
+}
+
+// Select always sorts the series. Sums of floats depend on their order, and must not change when blocks are merged.
+func (q *querier) Select(_ context.Context, _ bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
+	if hints == nil {
+		hints = &storage.SelectHints{Start: q.least, End: q.greatest}
+	}
+	if q.failure != nil {
+		return storage.ErrSeriesSet(q.failure)
+	}
+	withSamples, steps := hints.Func != "series", int64(1)
+	if hints.Step > 0 && q.steps > 1 {
+		steps = min((hints.End-hints.Start-hints.Range)/hints.Step+1, q.steps)
+	}
+	set := &seriesSet{snapshot: q.snapshot}
+	var builder labels.ScratchBuilder
+	var err error
+	set.selection, err = q.reader.Select(q.ctx, selectorOf(matchers, hints.Start, hints.End), withSamples, func(found []series.Label) int {
+		builder.Reset()
+		for _, l := range found {
+			builder.Add(l.Name, l.Value)
+		}
+		s := oneSeries{set, builder.Labels(), len(set.all)}
+		set.all = append(set.all, s)
+		return bytesPerSeries + 2*int(s.labels.ByteSize()) + int(steps)*bytesPerPoint
+	})
+	if err != nil {
+		return storage.ErrSeriesSet(q.fail(err))
+	}
+	slices.SortFunc(set.all, func(a, b oneSeries) int { return labels.Compare(a.labels, b.labels) })
+	return set
+}
+
+func (q *querier) LabelValues(_ context.Context, name string, _ *storage.LabelHints, matchers ...*labels.Matcher) ([]string, annotations.Annotations, error) {
+	values, err := q.reader.Labels(q.ctx, selectorOf(matchers, q.least, q.greatest), name)
+	return values, nil, q.fail(err)
+}
+
+func (q *querier) LabelNames(ctx context.Context, hints *storage.LabelHints, matchers ...*labels.Matcher) ([]string, annotations.Annotations, error) {
+	return q.LabelValues(ctx, "", hints, matchers...)
+}
+
+type seriesSet struct {
+	*snapshot
+	selection *series.Selection
+	all       []oneSeries
+	passed    int
+}
+
+func (s *seriesSet) Next() bool {
+	s.passed++
+	return s.passed <= len(s.all)
+}
+
+func (s *seriesSet) At() storage.Series                { return &s.all[s.passed-1] }
+func (s *seriesSet) Err() error                        { return nil }
+func (s *seriesSet) Warnings() annotations.Annotations { return nil }
+
+type oneSeries struct {
+	set    *seriesSet
+	labels labels.Labels
+	number int
+}
+
+func (s *oneSeries) Labels() labels.Labels { return s.labels }
+
+// Iterator decodes the series into the memory of the one before. It is also where the engine takes turns at the processor.
+func (s *oneSeries) Iterator(reuse chunkenc.Iterator) chunkenc.Iterator {
+	const turnCostOfSeries = 16
+	it, isOurs := reuse.(*iterator)
+	if !isOurs {
+		it = new(iterator)
+	}
+	q := s.set.snapshot
+	it.at, it.err = -1, s.set.selection.Decode(s.number, &it.Samples)
+	if bytes := int64(bytesPerPoint * cap(it.Times)); bytes > q.decodedBytes && it.err == nil {
+		q.decodedBytes, it.err = bytes, q.reader.Charge(bytes-q.decodedBytes)
+	}
+	if q.unyielded += it.Len() + turnCostOfSeries + int(q.steps); q.unyielded >= samplesPerTurn && it.err == nil {
+		q.unyielded, it.err = 0, q.reader.Yield(q.ctx)
+	}
+	if it.err != nil {
+		it.Truncate(0)
+		it.err = q.fail(it.err)
+	}
+	return it
+}
+
+type iterator struct {
+	block.Samples
+	at  int
+	err error
+}
+
+func (it *iterator) Next() chunkenc.ValueType {
+	if it.at++; it.at < len(it.Times) {
+		return chunkenc.ValFloat
+	}
+	return chunkenc.ValNone
+}
+
+// unixMillis keeps go vet from taking Seek for that of an io.Seeker.
+type unixMillis = int64
+
+func (it *iterator) Seek(time unixMillis) chunkenc.ValueType {
+	it.at = max(it.at, 0)
+	if it.at < len(it.Times) && it.Times[it.at] < time {
+		rest := it.Times[it.at:]
+		it.at += sort.Search(len(rest), func(i int) bool { return rest[i] >= time })
+	}
+	it.at--
+	return it.Next()
+}
+
+func (it *iterator) At() (int64, float64) { return it.Times[it.at], it.Values[it.at] }
+func (it *iterator) AtT() int64           { return it.Times[it.at] }
+func (it *iterator) AtST() int64          { return 0 }
+func (it *iterator) Err() error           { return it.err }
+
+// AtHistogram is never called, since every sample is a float. Nor is AtFloatHistogram.
+func (it *iterator) AtHistogram(*histogram.Histogram) (int64, *histogram.Histogram) { return 0, nil }
+
+func (it *iterator) AtFloatHistogram(*histogram.FloatHistogram) (int64, *histogram.FloatHistogram) {
+	return 0, nil
+}

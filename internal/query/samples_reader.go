@@ -1,0 +1,178 @@
+package query
+
+import (
+	"context"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/admit/sched"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/query/leaf"
+	"github.com/lanternwatch/shardlog/internal/query/scan"
+	"github.com/lanternwatch/shardlog/internal/query/series"
+	"github.com/lanternwatch/shardlog/internal/quota"
+	"github.com/lanternwatch/shardlog/internal/sql"
+)
+
+const noSelector = math.MaxInt64
+
+// SampleReader reads one snapshot of a dataset's samples. It is for one goroutine, which holds a processor.
+type SampleReader struct {
+	// Now is the cluster's time.
+	Now time.Time
+	// AnswerBytes may be set to the memory that the answer holds until the reading is released.
+	AnswerBytes int64
+
+	scanner   *scan.Scanner
+	job       scan.Job
+	snapshots []scan.Snapshot
+	slot      *sched.Slot
+	limits    quota.Limits
+	// These sum up the selections so far. earliest is in nanoseconds.
+	series, earliest int64
+	stats            Stats
+}
+
+// Yield lets other queries have the processor, if this one has had its turn. Call it every few milliseconds of work.
+func (r *SampleReader) Yield(ctx context.Context) error { return r.slot.Yield(ctx) }
+
+// Charge counts memory against the query. After an error the query must end.
+func (r *SampleReader) Charge(bytes int64) error { return r.job.Memory.Grow(bytes) }
+
+// MemoryLimit is the most that the query may hold.
+func (r *SampleReader) MemoryLimit() int64 { return r.job.Memory.Limit() }
+
+func (r *SampleReader) each(ctx context.Context, s *series.Selector, visit func(context.Context, *scan.SampleBlock) error) error {
+	if s.Greatest < 0 || s.Least > block.MaxMillis {
+		return nil
+	}
+	window := sql.Range{Min: max(s.Least, 0) * int64(time.Millisecond), Max: min(s.Greatest, block.MaxMillis) * int64(time.Millisecond)}
+	parts := scan.SampleParts(r.snapshots, window, s.Keys())
+	r.stats.BlocksScanned += int64(len(parts))
+	r.slot.Release()
+	if err := r.scanner.EachSampleBlock(ctx, &r.job, parts, visit); err != nil {
+		return err
+	}
+	return r.slot.Acquire(ctx)
+}
+
+// Select finds the series that a selector matches, and their samples if those are wanted. It calls onSeries as
+// series.NewSelection says, which returns the memory that it keeps. All stays charged to the query.
+func (r *SampleReader) Select(ctx context.Context, s series.Selector, withSamples bool, onSeries func([]series.Label) (bytes int)) (*series.Selection, error) {
+	const chargeStep = 32 << 10
+	kept, charged := 0, 0
+	found := series.NewSelection(s.Matchers, func(labels []series.Label) { kept += onSeries(labels) })
+	found.WithoutSamples = !withSamples
+	err := r.each(ctx, &s, func(ctx context.Context, b *scan.SampleBlock) error {
+		err := addBlock(ctx, found, b)
+		if err == nil {
+			err = r.limits.Check(quota.QuerySeries, r.series+int64(found.Series()))
+		}
+		if err == nil {
+			err = r.limits.Check(quota.QuerySamples, r.stats.RowsScanned+found.Samples())
+		}
+		if more := kept + found.Size() - charged; err == nil && more > chargeStep {
+			charged += more
+			err = r.Charge(int64(more))
+		}
+		return err
+	})
+	r.series, r.stats.RowsScanned = r.series+int64(found.Series()), r.stats.RowsScanned+found.Samples()
+	if withSamples {
+		r.earliest = min(r.earliest, min(max(s.Least, 0), block.MaxMillis)*int64(time.Millisecond))
+	}
+	return found, err
+}
+
+func addBlock(ctx context.Context, to *series.Selection, b *scan.SampleBlock) error {
+	visible, err := b.Series(ctx)
+	if err != nil {
+		return err
+	}
+	return to.Add(&visible, b.IsCut())
+}
+
+// Labels returns the values that a label has in the series that a selector matches, sorted. For the empty label it returns their labels' names.
+func (r *SampleReader) Labels(ctx context.Context, s series.Selector, label string) ([]string, error) {
+	const bytesPerName = 64
+	found, unpaid := map[string]bool{}, 0
+	note := func(text string) {
+		if !found[text] {
+			found[strings.Clone(text)], unpaid = true, unpaid+len(text)+bytesPerName
+		}
+	}
+	onSeries := func(labels []series.Label) {
+		for _, l := range labels {
+			if label == "" {
+				note(l.Name)
+			} else if l.Name == label {
+				note(l.Value)
+			}
+		}
+	}
+	var seen *series.Selection
+	err := r.each(ctx, &s, func(ctx context.Context, b *scan.SampleBlock) (err error) {
+		if len(s.Matchers) > 0 || b.HasHidden() || b.IsCut() && addsLabels(b, label, found) {
+			const mostSeries = 1 << 16 // Remembering series only saves work, and is not charged.
+			if seen == nil || seen.Series() > mostSeries {
+				seen = series.NewSelection(s.Matchers, onSeries)
+				seen.WithoutSamples = true
+			}
+			err = addBlock(ctx, seen, b)
+		} else if !b.IsCut() {
+			err = eachLabel(b, label, note)
+		}
+		if bytes := unpaid; err == nil && bytes > 0 {
+			unpaid = 0
+			err = r.Charge(int64(bytes))
+		}
+		return err
+	})
+	return slices.Sorted(maps.Keys(found)), err
+}
+
+// eachLabel goes through a label's values in all of a block's rows, or for the empty label through the names.
+func eachLabel(b *scan.SampleBlock, label string, visit func(string)) error {
+	if h := b.Header(); label == "" {
+		for i := range h.NumColumns() {
+			if name, isLabel := block.LabelOfField(h.Info(i).Name); isLabel {
+				visit(name)
+			}
+		}
+		return nil
+	}
+	values, err := b.LabelValues(label)
+	for i := 0; err == nil && i < values.Len(); i++ {
+		visit(values.At(i))
+	}
+	return err
+}
+
+// addsLabels reports whether eachLabel gives any that has not been found, or fails.
+func addsLabels(b *scan.SampleBlock, label string, found map[string]bool) (adds bool) {
+	err := eachLabel(b, label, func(text string) { adds = adds || !found[text] })
+	return adds || err != nil
+}
+
+func (r *SampleReader) answer(reply *leaf.Reply) *Answer {
+	a := &Answer{Now: r.Now, Stats: r.stats, Positions: map[logtypes.Shard]logtypes.Position{}, Expired: map[logtypes.Shard]Expiry{}}
+	w := Window{Start: time.Unix(0, r.earliest).UTC(), Retention: reply.Home.Retention}
+	for _, read := range reply.Read {
+		a.Positions[read.Shard] = read.Position
+		if before := read.Expiry.Before.Std(); read.Expiry.Position != 0 {
+			a.Expired[read.Shard] = Expiry{read.Expiry.Position, before}
+			if before.After(w.ExpiredBefore) {
+				w.ExpiredBefore = before
+			}
+		}
+	}
+	if r.earliest != noSelector {
+		a.Windows = map[string]Window{r.job.Dataset.Name: w}
+	}
+	a.Warnings = a.ExpiryWarnings()
+	return a
+}
