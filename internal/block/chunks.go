@@ -114,7 +114,8 @@ func (c *cursor) readSteps(vals []int64) {
 		if width > maxPackedWidth && width != 64 {
 			c.fail("bad width")
 		}
-		if c.take((count*int(width) + 7) / 8); c.failed() {
+		c.take((count*int(width) + 7) / 8)
+		if c.failed() {
 			return
 		}
 		if width > 0 {
@@ -268,7 +269,8 @@ func (k *Chunk) FirstTime() int64 { return k.Base + int64((&cursor{data: k.Times
 func (k *Chunk) AppendTimes(dst []int64) ([]int64, error) {
 	c, n := cursor{data: k.Times}, len(dst)
 	dst = slices.Grow(dst, k.Count)[:n+k.Count]
-	if c.readTimes(dst[n:], k.Base); c.failed() {
+	c.readTimes(dst[n:], k.Base)
+	if c.failed() {
 		return nil, damaged("a series' times: %s", c.failure)
 	}
 	return dst, nil
@@ -282,7 +284,8 @@ func (k *Chunk) AppendTo(s *Samples) error {
 	}
 	c, n := cursor{data: k.Values}, len(s.Values)
 	values := slices.Grow(s.Values, k.Count)[:n+k.Count]
-	if c.readValues(values[n:]); c.failed() {
+	c.readValues(values[n:])
+	if c.failed() {
 		return damaged("a series' values: %s", c.failure)
 	}
 	s.Times, s.Values = times, values

@@ -32,7 +32,8 @@ func randomSamples(r *rand.Rand) (s Samples) {
 	odd := append([]float64{0, 1 << 60, -(1 << 62), 1 << 63, math.MaxFloat64, -math.MaxFloat64, math.SmallestNonzeroFloat64, 1e-20}, specialValues[:]...)
 	kind, time, jitter, v := r.IntN(7), r.Int64N(100)*1000, r.Int64N(3)*700+1, float64(r.IntN(1e6))
 	for range 1 + r.IntN(1<<r.IntN(8)) {
-		switch time += 1000 - r.Int64N(jitter); kind {
+		time += 1000 - r.Int64N(jitter)
+		switch kind {
 		case 0:
 			v += 4096
 		case 1:
@@ -184,7 +185,8 @@ func TestAMergeOfSeriesKeepsTheGreatestVisibleSampleOnce(t *testing.T) {
 				}
 				return in.Hides(row)
 			})
-			if inputs = append(inputs, in); err != nil {
+			inputs = append(inputs, in)
+			if err != nil {
 				t.Fatal(err)
 			}
 		}
@@ -198,7 +200,8 @@ func TestAMergeOfSeriesKeepsTheGreatestVisibleSampleOnce(t *testing.T) {
 		for _, b := range blocks {
 			table, _ := b.ReadSeries(b.Data())
 			outside := func(key uint32) bool { return !b.Keys.Has(key) }
-			if rows += b.Rows; b.Series > layout.MaxSeries || b.Rows > layout.MaxRows && b.Series > 1 || slices.ContainsFunc(table.AppendKeys(nil), outside) {
+			rows += b.Rows
+			if b.Series > layout.MaxSeries || b.Rows > layout.MaxRows && b.Series > 1 || slices.ContainsFunc(table.AppendKeys(nil), outside) {
 				t.Errorf("seed %d: a block of %d rows and %d series for %v", seed, b.Rows, b.Series, b.Keys)
 			}
 		}

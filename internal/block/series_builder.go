@@ -99,7 +99,8 @@ func (b *SeriesBuilder) check(labels []RawLabel) (err error) {
 		}
 		label := before.next
 		if label == nil || label.name != string(l.Name) {
-			if label, err = b.label(l.Name); err != nil {
+			label, err = b.label(l.Name)
+			if err != nil {
 				return err
 			}
 			before.next = label

@@ -161,7 +161,8 @@ func (d *decoder) readChunks(h *Header) (l chunkList) {
 			sum += uint64(size) + 1
 			ends[i+1] = uint32(sum)
 		}
-		if ends[0] = 0; sum > uint64(limit) {
+		ends[0] = 0
+		if sum > uint64(limit) {
 			d.fail("series do not add up")
 		}
 		return ends
@@ -220,7 +221,8 @@ func (d *decoder) readTimeChunks(c *Column, e *entry, h *Header) {
 	for i := 0; i < h.Series && !d.failed(); i++ {
 		in := cursor{data: l.at(i)}
 		times = resize(times, int(l.starts[i+1]-l.starts[i]))
-		if in.readTimes(times, e.base); in.failed() || times[len(times)-1] > e.top() {
+		in.readTimes(times, e.base)
+		if in.failed() || times[len(times)-1] > e.top() {
 			d.fail("impossible times")
 			return
 		}
@@ -247,7 +249,8 @@ func (d *decoder) readValueChunks(c *Column, e *entry, h *Header) {
 	for i := 0; i < h.Series && !d.failed(); i++ {
 		in := cursor{data: l.at(i)}
 		values = resize(values, int(l.starts[i+1]-l.starts[i]))
-		if in.readValues(values); in.failed() {
+		in.readValues(values)
+		if in.failed() {
 			d.fail(in.failure)
 			return
 		}

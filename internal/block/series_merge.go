@@ -60,7 +60,8 @@ func MergeSeries(inputs []VisibleSeries, layout SeriesLayout, effort Effort) (bl
 
 	e := newEncoder(effort)
 	defer e.release()
-	if repeats, err = m.writeSamples(e, places); err != nil {
+	repeats, err = m.writeSamples(e, places)
+	if err != nil {
 		return nil, 0, err
 	}
 	m.writeLabels(e, places)
@@ -125,7 +126,8 @@ func (m *seriesMerge) divide(part, spare []uint64, keys KeyRange) {
 	for len(part) > 0 {
 		n, rows := 1, int(m.rows[uint32(part[0])])
 		for ; n < min(len(part), m.MaxSeries); n++ {
-			if rows += int(m.rows[uint32(part[n])]); rows > m.MaxRows {
+			rows += int(m.rows[uint32(part[n])])
+			if rows > m.MaxRows {
 				break
 			}
 		}

@@ -51,7 +51,8 @@ func (h *Header) ReadSeries(data []byte) (*SeriesTable, error) {
 		case e.kind == Time:
 			t.base, t.times = e.base, d.readChunks(h)
 		case e.kind == Float:
-			if t.values = d.readChunks(h); !slices.Equal(t.values.starts, t.times.starts) {
+			t.values = d.readChunks(h)
+			if !slices.Equal(t.values.starts, t.times.starts) {
 				d.fail("series do not add up")
 			}
 			t.values.starts = nil
@@ -239,7 +240,8 @@ func (h *Header) LabelValues(data []byte, label string) (*Strings, error) {
 	if i, end := h.Find(FieldOfLabel(label)); i < end {
 		e, d := h.entry(i), new(decoder)
 		d.split(&e, h.Rows, 0, 1, data[h.places[i].offset:][:e.length])
-		if d.readRuns(&e, h.Rows); !d.failed() {
+		d.readRuns(&e, h.Rows)
+		if !d.failed() {
 			d.readDictionary(&values, &e)
 		}
 		if d.failed() {

@@ -24,7 +24,8 @@ func rewriteSamples(inputs []block.MergeInput, fresh bool) (outputs []*block.Blo
 	}
 	if fresh {
 		effort = block.Fast
-		if cuts, err = sampleCuts(tables); err != nil {
+		cuts, err = sampleCuts(tables)
+		if err != nil {
 			return nil, nil, 0, err
 		}
 	}
@@ -55,7 +56,8 @@ func sampleCuts(tables []*block.SeriesTable) (_ []int64, err error) {
 				continue
 			}
 			chunk := t.Chunk(i)
-			if times, err = chunk.AppendTimes(times[:0]); err != nil {
+			times, err = chunk.AppendTimes(times[:0])
+			if err != nil {
 				return nil, err
 			}
 			for ; next < len(times); next += 1 + rows/wanted {

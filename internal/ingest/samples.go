@@ -99,7 +99,8 @@ func (s *sampleDatasets) recall(id shard.DatasetID) (takes, isDue bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	seen, takes := s.seen[id]
-	if isDue = time.Since(seen) > life; takes && isDue {
+	isDue = time.Since(seen) > life
+	if takes && isDue {
 		s.seen[id] = time.Now()
 	}
 	return takes, isDue
@@ -112,7 +113,8 @@ func (s *sampleDatasets) note(id shard.DatasetID, takes bool) {
 	if s.seen == nil || len(s.seen) >= most {
 		s.seen = map[shard.DatasetID]time.Time{}
 	}
-	if s.seen[id] = time.Now(); !takes {
+	s.seen[id] = time.Now()
+	if !takes {
 		delete(s.seen, id)
 	}
 }
@@ -153,7 +155,8 @@ func (n *Node) takesSamples(ctx context.Context, id shard.DatasetID) (bool, erro
 		if _, err := shard.Ask(ctx, n.datasets.Log, n.datasets.Layout.ReadSet(id, span)[i], &q); err != nil || q.HasSamples {
 			return q.HasSamples, err
 		}
-		if isEmpty = isEmpty && !q.HasBlocks; i == 0 {
+		isEmpty = isEmpty && !q.HasBlocks
+		if i == 0 {
 			span = q.Span
 		}
 	}

@@ -33,9 +33,10 @@ type guardedCall struct {
 const anyScope, editing = "ingest query edit manage admin", "edit manage"
 
 const (
-	otlpLogs   = `{"resourceLogs": [{"scopeLogs": [{"logRecords": [{"severityText": "INFO"}]}]}]}`
-	otlpTraces = `{"resourceSpans": [{"scopeSpans": [{"spans": [{"name": "a"}]}]}]}`
-	bulkItem   = "{\"index\": {}}\n{\"n\": 1}\n"
+	otlpLogs    = `{"resourceLogs": [{"scopeLogs": [{"logRecords": [{"severityText": "INFO"}]}]}]}`
+	otlpTraces  = `{"resourceSpans": [{"scopeSpans": [{"spans": [{"name": "a"}]}]}]}`
+	emptySnappy = "\x00"
+	bulkItem    = "{\"index\": {}}\n{\"n\": 1}\n"
 )
 
 // guardedCalls must have every operation of docs/openapi.yaml that a tenant may make. The others are tried too, and must be refused.
@@ -44,6 +45,7 @@ var guardedCalls = map[string]guardedCall{
 	"POST /v1/logs":                                  {"ingest", otlpLogs, 403},
 	"POST /v1/traces":                                {"ingest", otlpTraces, 403},
 	"POST /loki/api/v1/push":                         {"ingest", `{"streams": [{"stream": {"job": "a"}, "values": [["1800000000000000001", "line"]]}]}`, 403},
+	"POST /api/v1/write":                             {"ingest", emptySnappy, 403},
 	"POST /_bulk":                                    {"ingest", "{\"index\": {\"_index\": \"@\"}}\n{\"n\": 1}\n", 200},
 	"PUT /_bulk":                                     {"ingest", "{\"index\": {\"_index\": \"@\"}}\n{\"n\": 1}\n", 200},
 	"POST /{dataset}/_bulk":                          {"ingest", bulkItem, 403},
@@ -86,6 +88,31 @@ var guardedCalls = map[string]guardedCall{
 	"GET /v1/tenants/{tenant}/groups":                {"admin", "", 200},
 	"PUT /v1/tenants/{tenant}/groups/{group}":        {"admin", `{"scopes": ["admin"], "datasets": ["shown"]}`, 403},
 	"DELETE /v1/tenants/{tenant}/groups/{group}":     {"admin", "", 404},
+}
+
+// promParams suit every call of Prometheus's API for queries.
+const promParams = "?query=up&match[]=up&start=1&end=2&step=1"
+
+// promQueries are those calls, each with its status for a token that lacks the dataset.
+var promQueries = map[string]int{
+	"query": 404, "query_range": 404, "series": 404, "labels": 404, "label/{name}/values": 404, "status/buildinfo": 200, "metadata": 200,
+}
+
+func init() {
+	for path, outside := range promQueries {
+		guardedCalls["GET /api/v1/"+path], guardedCalls["POST /api/v1/"+path] = guardedCall{"query", "", outside}, guardedCall{"query", "", outside}
+	}
+}
+
+// asSent returns the path and the Content-Type with which a call is tried.
+func asSent(path string) (_, contentType string) {
+	switch {
+	case path == "/api/v1/write":
+		return path, "application/x-protobuf"
+	case strings.HasPrefix(path, "/api/v1/"):
+		return path + promParams, "application/x-www-form-urlencoded"
+	}
+	return path, "application/json"
 }
 
 // openCalls need no token.
@@ -132,7 +159,8 @@ func (me team) try(token, operation, dataset string) reply {
 	if strings.HasPrefix(path, "/v1/node/recovery") {
 		to = to.at(me.cluster.Node("log-1"))
 	}
-	return to.call(method, path, body, "Content-Type", "application/json", "Shardlog-Dataset", dataset, "Idempotency-Key", client.NewKey())
+	path, contentType := asSent(path)
+	return to.call(method, path, body, "Content-Type", contentType, "Shardlog-Dataset", dataset, "Idempotency-Key", client.NewKey())
 }
 
 // stateOfHidden is all that a call could have changed of it.

@@ -74,9 +74,10 @@ func (s *spec) try(c caller, operation, body string) reply {
 	for name, value := range s.params {
 		path = strings.ReplaceAll(path, "{"+name+"}", value)
 	}
-	r := c.call(method, path, body, "Content-Type", "application/json")
+	path, contentType := asSent(path)
+	r := c.call(method, path, body, "Content-Type", contentType)
 	req, _ := http.NewRequest(method, path, strings.NewReader(body))
-	req.Header.Set("Content-Type", "application/json")
+	req.Header.Set("Content-Type", contentType)
 	item := s.doc.Paths.Value(template)
 	sent := &openapi3filter.RequestValidationInput{
 		Request: req, PathParams: s.params, Options: &openapi3filter.Options{AuthenticationFunc: openapi3filter.NoopAuthenticationFunc},
@@ -119,6 +120,11 @@ func TestOpenAPIIsTrue(t *testing.T) {
 		s.try(me.as(""), operation, "")
 	}
 
+	s.try(me, "POST /api/v1/write", emptySnappy)
+	for path := range promQueries {
+		s.try(me, "GET /api/v1/"+path, "").ok()
+		s.try(me, "POST /api/v1/"+path, "").ok()
+	}
 	s.try(me, "PUT /v1/datasets/{dataset}", `{"partitions": 2, "retention": "336h", "autoscale": false, "erase_within": "1h", "create": true}`).ok()
 	s.try(me, "POST /v1/datasets/{dataset}/events", `[{"n": 1, "s": "a"}, {"n": "two"}]`).ok()
 	s.try(me, "POST /v1/datasets/{dataset}/deletes", `{"where": "n = 3"}`).ok()

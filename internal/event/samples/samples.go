@@ -102,7 +102,8 @@ func each(message []byte, wanted protobuf.Tag, visit func(content []byte) error)
 		if tag == 0 {
 			return ErrMalformed
 		}
-		if message = rest; tag == wanted {
+		message = rest
+		if tag == wanted {
 			if err := visit(content); err != nil {
 				return err
 			}
@@ -127,7 +128,8 @@ func (p *parser) addSeries(message []byte) error {
 	for rest := message; len(rest) > 0; {
 		tag, number, content, next := protobuf.Next(rest)
 		ok := tag != 0
-		switch rest = next; {
+		rest = next
+		switch {
 		case tag == tagLabels && !second:
 			ok = p.readLabel(content)
 		case tag == tagLabels:
@@ -173,7 +175,8 @@ func (p *parser) readLabel(message []byte) bool {
 	}
 	for !ok && len(message) > 0 {
 		tag, _, content, rest := protobuf.Next(message)
-		switch message = rest; tag {
+		message = rest
+		switch tag {
 		case 0:
 			return false
 		case tagName:
@@ -226,7 +229,8 @@ func (p *parser) readSample(message []byte) bool {
 	var bits, time uint64
 	for len(message) > 0 {
 		tag, number, _, rest := protobuf.Next(message)
-		switch message = rest; tag {
+		message = rest
+		switch tag {
 		case 0:
 			return false
 		case tagValue:
@@ -237,7 +241,10 @@ func (p *parser) readSample(message []byte) bool {
 	}
 	if time <= block.MaxMillis {
 		p.samples.Append(int64(time), math.Float64frombits(bits))
-	} else if p.Rejected++; p.Reason == "" {
+		return true
+	}
+	p.Rejected++
+	if p.Reason == "" {
 		p.Reason = fmt.Sprintf("a sample has the time %d, which is not from 1970 to 2261 in milliseconds", int64(time))
 	}
 	return true
@@ -252,7 +259,10 @@ func (p *parser) flush() error {
 	p.samples.Truncate(0)
 	if fault == nil {
 		p.Saved += n
-	} else if p.Rejected += n; n > 0 && p.Reason == "" {
+	} else {
+		p.Rejected += n
+	}
+	if fault != nil && n > 0 && p.Reason == "" {
 		p.Reason = fmt.Sprintf("a series of %.200q was left out because %v", p.metricName(), fault)
 	}
 	if p.to.Labels() > event.MaxBatchFields {

@@ -103,7 +103,8 @@ type encoder struct {
 func (e *encoder) reserve(bytes int) bool {
 	if size := len(e.data) + bytes; size > cap(e.data) && e.err == nil {
 		size += len(e.data) / 2
-		if e.err = e.reader.Charge(int64(size) - e.reader.AnswerBytes); e.err == nil {
+		e.err = e.reader.Charge(int64(size) - e.reader.AnswerBytes)
+		if e.err == nil {
 			e.data, e.reader.AnswerBytes = append(make([]byte, 0, size), e.data...), int64(size)
 		}
 	}

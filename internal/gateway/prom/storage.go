@@ -144,7 +144,8 @@ func (s *oneSeries) Iterator(reuse chunkenc.Iterator) chunkenc.Iterator {
 	if bytes := int64(bytesPerPoint * cap(it.Times)); bytes > q.decodedBytes && it.err == nil {
 		q.decodedBytes, it.err = bytes, q.reader.Charge(bytes-q.decodedBytes)
 	}
-	if q.unyielded += it.Len() + turnCostOfSeries + int(q.steps); q.unyielded >= samplesPerTurn && it.err == nil {
+	q.unyielded += it.Len() + turnCostOfSeries + int(q.steps)
+	if q.unyielded >= samplesPerTurn && it.err == nil {
 		q.unyielded, it.err = 0, q.reader.Yield(q.ctx)
 	}
 	if it.err != nil {
@@ -161,7 +162,8 @@ type iterator struct {
 }
 
 func (it *iterator) Next() chunkenc.ValueType {
-	if it.at++; it.at < len(it.Times) {
+	it.at++
+	if it.at < len(it.Times) {
 		return chunkenc.ValFloat
 	}
 	return chunkenc.ValNone

@@ -99,7 +99,8 @@ func (m *matching) narrow(matcher *Matcher, c *block.LabelColumn) {
 			}
 			v := &m.verdicts[r.Code]
 			if *v == untested && !isListed {
-				if *v = refused; matcher.Matches(c.Values.At(int(r.Code))) {
+				*v = refused
+				if matcher.Matches(c.Values.At(int(r.Code))) {
 					*v = accepted
 				}
 			}

@@ -85,7 +85,8 @@ func (f *repeatFinder) add(number int, keys block.KeyRange) (err error) {
 			continue
 		}
 		chunk := b.Chunk(i)
-		if f.times, err = chunk.AppendTimes(f.times[:0]); err != nil {
+		f.times, err = chunk.AppendTimes(f.times[:0])
+		if err != nil {
 			return err
 		}
 		at, isNew := f.index.Number(id)
@@ -113,7 +114,8 @@ func (f *repeatFinder) search(latest uint32) error {
 			return err
 		}
 		all := f.samples.Len()
-		if f.samples.Join(0, before); f.samples.Len() < all {
+		f.samples.Join(0, before)
+		if f.samples.Len() < all {
 			return f.report()
 		}
 	}

@@ -161,7 +161,8 @@ func (s *Selection) announce(t *block.SeriesTable, some []uint32) {
 		for i := range s.cursors {
 			c := &s.cursors[i]
 			if len(c.rest) > 0 && c.rest[0].To <= series {
-				if c.rest = c.rest[1:]; len(c.rest) > 0 && c.rest[0].To <= series {
+				c.rest = c.rest[1:]
+				if len(c.rest) > 0 && c.rest[0].To <= series {
 					c.rest = c.RunsFrom(series)
 				}
 			}
