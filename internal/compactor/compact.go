@@ -52,6 +52,13 @@ type task struct {
 	lost lostBlocks
 }
 
+func (n *Node) newTask(s logtypes.Shard, id shard.DatasetID, snap *replay.Snapshot, due logtypes.Time) *task {
+	return &task{
+		Node: n, shard: s, dataset: id, snap: snap, due: due, searchLeft: costlySearch,
+		conditions: map[logtypes.Position]*engine.Criterion{}, hiddenRows: map[shard.BlockID]engine.RowSet{},
+	}
+}
+
 // lostBlocks is the error of a job that has met blocks of which no good copy can be found.
 // They stay in the dataset, since a disk may yet return. But they are set aside for
 // a while, or they would keep the blocks beside them from being merged and erased.
@@ -127,6 +134,14 @@ func (t *task) compute(ctx context.Context, decodedBytes int64, work func() erro
 	return catchPanic(work)
 }
 
+// yielding is compute at the niceness of the job.
+func (t *task) yielding(ctx context.Context, decodedBytes int64, work func() error) error {
+	return t.compute(ctx, decodedBytes, func() (err error) {
+		withNiceness(t.cfg.Yield, nicenessFor(time.Duration(t.client.LogTime()-t.due), t.policy.Fresh), func() { err = catchPanic(work) })
+		return err
+	})
+}
+
 func (n *Node) do(ctx context.Context, j job) error {
 	// Erasure and searches take memory for one block at a time, and the slow queue only after its search.
 	if j.Kind == plan.Erase || j.Kind == plan.Search || j.slow {
@@ -170,11 +185,8 @@ func (n *Node) work(ctx context.Context, j job) error {
 	if len(inputs) == 0 {
 		return nil
 	}
-	t := task{
-		Node: n, shard: j.shard, dataset: j.dataset, snap: snap, due: j.start,
-		slow: j.slow, searchLeft: costlySearch,
-		conditions: map[logtypes.Position]*engine.Criterion{}, hiddenRows: map[shard.BlockID]engine.RowSet{},
-	}
+	t := n.newTask(j.shard, j.dataset, snap, j.start)
+	t.slow = j.slow
 	err = t.run(ctx, j)
 	if err == nil && len(t.lost.blocks) > 0 {
 		return t.confirmLoss(ctx)
@@ -404,10 +416,7 @@ func (t *task) merge(ctx context.Context, j plan.Job, opened []*block.Block, dec
 		}
 		return err
 	}
-	err = t.compute(ctx, decodedBytes, func() (err error) {
-		withNiceness(t.cfg.Yield, nicenessFor(time.Duration(t.client.LogTime()-t.due), t.policy.Fresh), func() { err = catchPanic(write) })
-		return err
-	})
+	err = t.yielding(ctx, decodedBytes, write)
 	if err != nil {
 		return nil, nil, nil, err
 	}

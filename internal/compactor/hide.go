@@ -50,6 +50,15 @@ func (t *task) hidden(ctx context.Context, b *shard.Block, header *block.Header,
 	if known || !t.snap.ExpiredIn(b) && len(t.snap.DeletesFor(b)) == 0 {
 		return rows, nil
 	}
+	rows, err = t.hide(ctx, b, header, columns, t.snap.DeletesFor(b), nil)
+	if err == nil {
+		t.hiddenRows[b.ID] = rows
+	}
+	return rows, err
+}
+
+// hide returns the rows of b that the snapshot's expiry and some deletes hide. each is as in replay.Hider.Hide.
+func (t *task) hide(ctx context.Context, b *shard.Block, header *block.Header, columns engine.Columns, deletes []shard.Predicate, each func(*shard.Predicate, []uint32)) (rows engine.RowSet, err error) {
 	hider := t.hider(ctx, b)
 	err = t.metered(ctx, b, header, func(ctx context.Context) (err error) {
 		in := t.columnsOf(header, columns)
@@ -57,13 +66,10 @@ func (t *task) hidden(ctx context.Context, b *shard.Block, header *block.Header,
 			in.Hidden, err = engine.Hide(ctx, in, &sql.Condition{Range: sql.Range{Max: int64(t.snap.Expiry.Before) - 1}})
 		}
 		if err == nil {
-			rows, err = hider.Hide(ctx, in, t.snap.DeletesFor(b), nil)
+			rows, err = hider.Hide(ctx, in, deletes, each)
 		}
 		return err
 	})
-	if err == nil {
-		t.hiddenRows[b.ID] = rows
-	}
 	return rows, err
 }
 

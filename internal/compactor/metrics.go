@@ -15,9 +15,13 @@ type metrics struct {
 	searched, helped             prometheus.Counter
 	clustered, regrouped, missed prometheus.Counter
 	debt                         prometheus.Gauge
+
+	summaries                                       *prometheus.CounterVec
+	summarizedRows, rereadRows, summaryBytesWritten prometheus.Counter
+	correctedSummaries, removedRows                 prometheus.Counter
 }
 
-func newMetrics(reg prometheus.Registerer) metrics {
+func newMetrics(reg prometheus.Registerer, stock func() summaryStock) metrics {
 	with := promauto.With(reg)
 	counter := func(name, help string) prometheus.Counter {
 		return with.NewCounter(prometheus.CounterOpts{Name: "shardlog_compaction_" + name, Help: help})
@@ -37,6 +41,23 @@ func newMetrics(reg prometheus.Registerer) metrics {
 		missed:    counter("missed_blocks_total", "Blocks that a search passed over by their bucket."),
 		debt: with.NewGauge(prometheus.GaugeOpts{
 			Name: "shardlog_compaction_debt_blocks", Help: "Blocks whose compaction is due and has not begun."}),
+
+		summaries: with.NewCounterVec(prometheus.CounterOpts{
+			Name: "shardlog_summaries_total", Help: "Jobs for summaries: built from blocks, merged from others, void, or failed."}, []string{"outcome"}),
+		summarizedRows:      counter("summarized_rows_total", "Rows read into summaries, once for each set of tables."),
+		rereadRows:          counter("reread_rows_total", "Rows read again for tables that finer summaries lacked."),
+		summaryBytesWritten: counter("summary_bytes_total", "Bytes of summaries written."),
+		correctedSummaries:  counter("corrected_summaries_total", "Summaries that were brought up to date with deletes."),
+		removedRows:         counter("removed_rows_total", "Deleted rows written beside summaries, for readers to subtract."),
+	}
+	gauge := func(name, help string, of func(summaryStock) int) {
+		with.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(of(stock())) })
+	}
+	gauge("shardlog_live_summary_blobs", "Blobs of summaries and their removed rows, in this worker's own shards.", func(s summaryStock) int { return s.blobs })
+	gauge("shardlog_live_summary_bytes", "Bytes of those summaries.", func(s summaryStock) int { return s.bytes })
+	gauge("shardlog_summary_debt_jobs", "Jobs for summaries that are due or running.", func(s summaryStock) int { return s.jobs })
+	for _, outcome := range []string{built, merged, voided, failed} {
+		m.summaries.WithLabelValues(outcome)
 	}
 	for _, outcome := range []string{committed, "error", shard.InputGone.String(), shard.DeleteForgotten.String(), shard.EraClosed.String(), shard.Stale.String(), shard.OldList.String()} {
 		m.compactions.WithLabelValues(outcome)
@@ -56,3 +77,6 @@ func (m *metrics) countLayouts(written []*block.Block) {
 }
 
 const committed = "committed"
+
+// The outcomes of a job for summaries.
+const built, merged, voided, failed = "built", "merged", "void", "error"

@@ -20,6 +20,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/admit/sched"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/compactor/plan"
@@ -63,8 +64,13 @@ type Config struct {
 	Helpers *remotesearch.Client
 	// Yield, if set, makes the calling thread nicer by some steps, for good.
 	Yield func(steps int)
-	Hurry bool
-	Now   func() time.Time
+	// Summaries has large datasets' summaries kept, which let a new dashboard open without a scan. It is off until the
+	// fault checker has gone through them: see journal/keeping-summaries.md.
+	Summaries bool
+	// ClusterVersion is as in writer.Config.
+	ClusterVersion func() version.Cluster
+	Hurry          bool
+	Now            func() time.Time
 	// Clock, if set, paces the work. Without it the last stamp does.
 	Clock *clock.Clock
 }
@@ -86,6 +92,7 @@ type Node struct {
 	helpedRows uint64
 	keys       chosenKeys
 	buckets    knownBuckets
+	keeper     *keeper
 
 	mu sync.Mutex
 	// waiting has each shard's due jobs. A new look at a shard replaces them, so
@@ -124,7 +131,7 @@ func New(cfg Config, logger *slog.Logger, reg prometheus.Registerer) *Node {
 	cfg.MemoryBytes = cmp.Or(cfg.MemoryBytes, 1<<30)
 	n := &Node{
 		cfg: cfg, policy: plan.Default, helpedRows: helpedRows, logger: logger,
-		client:  writer.New(writer.Config{Log: cfg.Log, Blobs: cfg.Blobs, Layout: cfg.Layout, Now: cfg.Now, Clock: cfg.Clock}),
+		client:  writer.New(writer.Config{Log: cfg.Log, Blobs: cfg.Blobs, Layout: cfg.Layout, Now: cfg.Now, Clock: cfg.Clock, ClusterVersion: cfg.ClusterVersion}),
 		memory:  semaphore.NewWeighted(cfg.MemoryBytes),
 		decoded: semaphore.NewWeighted(cfg.MemoryBytes / 2),
 		jobsOf:  map[shard.TenantID]int{}, failures: map[blockKey]*failure{}, slow: slowQueue{tenants: map[shard.TenantID]*slowTenant{}},
@@ -137,7 +144,8 @@ func New(cfg Config, logger *slog.Logger, reg prometheus.Registerer) *Node {
 	}
 	n.policy.JobBytes, n.policy.Regroup.FieldOf = cfg.MemoryBytes, fieldOfDelete
 	n.keys.all, n.buckets.most = map[shard.DatasetID]keyChoice{}, int(cfg.MemoryBytes/16/knownBucketBytes)
-	n.metrics = newMetrics(reg)
+	n.keeper = newKeeper(n)
+	n.metrics = newMetrics(reg, n.keeper.stock)
 	n.worker = worker.New(replay.Config{
 		Log: n.client.Clocked(), Blobs: cfg.Blobs, Layout: cfg.Layout, Name: cfg.Name, Hurry: cfg.Hurry, Logger: logger, Metrics: reg,
 	}, cfg.Members)
@@ -166,6 +174,7 @@ func (n *Node) Run(ctx context.Context) error {
 	n.running.Store(true)
 	defer n.running.Store(false)
 
+	work.Go(func() { n.keeper.run(ctx, &work) })
 	slots, freed := make(chan struct{}, workers), make(chan struct{}, 1)
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
@@ -177,6 +186,7 @@ func (n *Node) Run(ctx context.Context) error {
 		case <-ticker.C:
 			for _, view := range n.worker.Due() {
 				n.look(view)
+				n.keeper.noteChange(view.Shard)
 			}
 			queue = n.queue()
 		case <-freed:

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/engine"
@@ -27,6 +29,43 @@ func OpenBlock(ctx context.Context, store Getter, s logtypes.Shard, b *shard.Blo
 		err = CheckHeader(r.Header, b)
 	}
 	return r, err
+}
+
+// Get reads a range of the block's bytes.
+func (r StoredBlock) Get(offset, length int64) ([]byte, error) { return r.get(offset, length) }
+
+// Prefetch reads some columns, which must ascend, so that decoding them waits for nothing. Neighbours share a read.
+func (r StoredBlock) Prefetch(columns []int) (StoredBlock, error) {
+	const maxGap = 16 << 10
+	type extent struct {
+		offset, end int64
+		data        []byte
+	}
+	var extents []extent
+	for _, i := range columns {
+		info := r.Info(i)
+		if n := len(extents) - 1; n >= 0 && extents[n].end <= info.Offset && info.Offset <= extents[n].end+maxGap {
+			extents[n].end = info.Offset + info.Length
+		} else {
+			extents = append(extents, extent{offset: info.Offset, end: info.Offset + info.Length})
+		}
+	}
+	var g errgroup.Group
+	g.SetLimit(8)
+	for i := range extents {
+		g.Go(func() (err error) {
+			extents[i].data, err = r.get(extents[i].offset, extents[i].end-extents[i].offset)
+			return err
+		})
+	}
+	return StoredBlock{r.Header, func(offset, length int64) ([]byte, error) {
+		for _, e := range extents {
+			if e.offset <= offset && offset+length <= e.offset+int64(len(e.data)) {
+				return e.data[offset-e.offset:][:length:length], nil
+			}
+		}
+		return r.get(offset, length)
+	}}, g.Wait()
 }
 
 // Column fetches and decodes a column, afresh at each call.

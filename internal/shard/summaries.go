@@ -27,7 +27,7 @@ type Summary struct {
 	Times              Interval
 	Blob               BlobID
 	Bytes, HeaderBytes uint32
-	// Rows counts the rows that its tables count.
+	// Rows is about how many its tables count.
 	Rows uint64
 	// Blocks, ascending, are live and reach into Times.
 	Blocks []BlockID
@@ -275,6 +275,9 @@ func (d *Dataset) pastRetired(s *Summary) *Summary {
 	next.Position = next.Through
 	return &next
 }
+
+// HasRetiredAfter reports whether a delete after a position has been retired. A summary with its rows would be void.
+func (d *Dataset) HasRetiredAfter(position logtypes.Position) bool { return d.forgotten > position }
 
 // tidy is Dataset.tidy, which summaries follow.
 func (c *Catalog) tidy(d *Dataset) {

@@ -58,6 +58,7 @@ type Policy struct {
 	ClusterRows int
 	KeysLife    time.Duration
 	Regroup     RegroupPolicy
+	Summaries   SummaryPolicy
 	// JobBytes, if set, bounds the Memory of one job's inputs.
 	JobBytes int64
 	// EraseFirst keeps the blocks that are due for erasure out of merges. It is for a
@@ -68,10 +69,10 @@ type Policy struct {
 // Default suits production, and Hurry suits tests.
 var (
 	Default = Policy{Fresh: 10 * time.Second, Gather: 40 * time.Second, Quiet: time.Minute, Slower: 20, Erase: 90 * day, EraseExpired: time.Hour, Search: dataset.DefaultSearch,
-		ClusterRows: KeepRows / 2, KeysLife: time.Hour,
+		ClusterRows: KeepRows / 2, KeysLife: time.Hour, Summaries: DefaultSummaries,
 		Regroup: RegroupPolicy{Cell: time.Hour, Age: 2 * time.Hour, BucketRows: KeepRows, Gap: 10 * time.Second, Seen: 8, Expected: 100}}
 	Hurry = Policy{Fresh: 2 * time.Second, Gather: 3 * time.Second, Quiet: 4 * time.Second, Slower: 2, Erase: 2 * time.Second, EraseExpired: 5 * time.Second, Search: dataset.HurriedSearch,
-		ClusterRows: 256, KeysLife: 20 * time.Second,
+		ClusterRows: 256, KeysLife: 20 * time.Second, Summaries: HurriedSummaries,
 		Regroup: RegroupPolicy{Cell: 20 * time.Second, Age: 5 * time.Second, BucketRows: 256, Seen: 2}}
 )
 

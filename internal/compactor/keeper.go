@@ -1,0 +1,334 @@
+package compactor
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/version"
+	"github.com/lanternwatch/shardlog/internal/compactor/plan"
+	"github.com/lanternwatch/shardlog/internal/engine"
+	"github.com/lanternwatch/shardlog/internal/replay"
+	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/summary"
+	"github.com/lanternwatch/shardlog/internal/worker"
+)
+
+// Summaries have their own queue. They hold no block, so no merge or erasure ever waits for one, and their failures cost only time.
+
+const (
+	// A shard is looked at again after summaryPoll, or sooner if it has changed. Looks take at most one in lookShare of the time.
+	summaryPoll, lookShare = 2 * time.Second, 50
+	summaryTimeout         = 10 * time.Minute
+	// A job that has failed rests for restAfterSummary, and wishes that don't fit for restAfterWishes.
+	restAfterSummary, restAfterWishes = 10 * time.Second, 5 * time.Minute
+	// builderBytes is what a job is taken to need.
+	builderBytes = 128 << 20
+	// maxParsed bounds the sets and wishes that are kept parsed.
+	maxParsed = 1 << 14
+)
+
+// A lane is jobs that share some slots, so that history which is being filled in holds up neither new rows nor deletes.
+type lane int
+
+const (
+	latestLane lane = iota
+	historyLane
+	correctionLane
+	recordLane // drops, which only append
+	laneCount
+)
+
+// summaryKey names what a job works on. Jobs with the same key run one at a time.
+type summaryKey struct {
+	shard   logtypes.Shard
+	dataset shard.DatasetID
+	// set is that of a cell. A correction ahead has its announcement here.
+	set   logtypes.Position
+	times shard.Interval
+	kind  summaryKind
+}
+
+type summaryKind int
+
+const (
+	buildKind summaryKind = iota
+	correctKind
+	chooseKind
+	dropKind
+)
+
+// keeper keeps the summaries of the shards that this compactor is first for.
+type keeper struct {
+	*Node
+	parsed map[string]summary.Set // only run uses it
+	// freed has a value once a job has ended.
+	freed chan struct{}
+
+	mu     sync.Mutex
+	shards map[logtypes.Shard]*keptShard
+	// free has each lane's free slots. resting has when a key may be taken again, which is zero while its job runs.
+	free    [laneCount]int
+	resting map[summaryKey]time.Time
+}
+
+type keptShard struct {
+	// It is looked at once due has come, but not before earliest.
+	due, earliest time.Time
+	// starved is set if it has a job that found no slot.
+	starved bool
+	stock   summaryStock
+}
+
+// summaryStock is what a shard has, and lacks.
+type summaryStock struct{ blobs, bytes, jobs int }
+
+func newKeeper(n *Node) *keeper {
+	k := &keeper{Node: n, freed: make(chan struct{}, 1), shards: map[logtypes.Shard]*keptShard{}, resting: map[summaryKey]time.Time{}}
+	slots := max(min(n.cores.Slots(), int(n.cfg.MemoryBytes/2/builderBytes)), 1)
+	k.free = [laneCount]int{latestLane: slots + 1, historyLane: (slots + 1) / 2, correctionLane: 4, recordLane: 8}
+	return k
+}
+
+// noteChange has a shard looked at soon.
+func (k *keeper) noteChange(s logtypes.Shard) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.shards[s] == nil {
+		k.shards[s] = &keptShard{}
+	}
+	k.shards[s].due = time.Time{}
+}
+
+func (k *keeper) stock() (all summaryStock) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	for _, s := range k.shards {
+		all = summaryStock{all.blobs + s.stock.blobs, all.bytes + s.stock.bytes, all.jobs + s.stock.jobs}
+	}
+	return all
+}
+
+func (k *keeper) run(ctx context.Context, work *sync.WaitGroup) {
+	ticker := time.NewTicker(tick)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		case <-k.freed:
+		}
+		if !k.cfg.Summaries || k.client.ClusterVersion() < version.V4 {
+			continue
+		}
+		for _, s := range k.takeDue() {
+			began, look := time.Now(), shardLook{keeper: k, ctx: ctx, work: work}
+			if err := catchPanic(func() error { look.at(s); return nil }); err != nil {
+				k.logger.Error("summaries could not be planned", "shard", s, "error", err)
+			}
+			k.noteLook(s, &look, time.Since(began))
+		}
+	}
+}
+
+// takeDue returns the shards to look at, in an order that favours none.
+func (k *keeper) takeDue() (due []logtypes.Shard) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	now := time.Now()
+	maps.DeleteFunc(k.resting, func(_ summaryKey, until time.Time) bool { return !until.IsZero() && now.After(until) })
+	for s, kept := range k.shards {
+		if now.After(kept.due) && now.After(kept.earliest) {
+			due, kept.due = append(due, s), now.Add(summaryPoll)
+		}
+	}
+	return due
+}
+
+func (k *keeper) noteLook(s logtypes.Shard, look *shardLook, took time.Duration) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	kept := k.shards[s]
+	kept.earliest, kept.starved, kept.stock = time.Now().Add(lookShare*took), look.starved, look.stock
+	switch {
+	case look.isWaiting:
+		kept.due = time.Time{}
+	case !look.hasWork && !kept.due.IsZero():
+		delete(k.shards, s)
+	}
+}
+
+// parse returns nil for tables that this build can't make.
+func (k *keeper) parse(spec string) summary.Set {
+	tables, known := k.parsed[spec]
+	if !known {
+		if k.parsed == nil || len(k.parsed) >= maxParsed {
+			k.parsed = map[string]summary.Set{}
+		}
+		if parsed, err := summary.ParseSet(spec); err == nil {
+			tables = append(summary.Set{}, parsed...)
+		}
+		k.parsed[spec] = tables
+	}
+	return tables
+}
+
+// A shardLook begins the jobs that one shard needs.
+type shardLook struct {
+	*keeper
+	ctx  context.Context
+	work *sync.WaitGroup
+	view worker.View
+	// hasWork is set if the shard may need a job without a further record, and isWaiting if it will within a second or so.
+	hasWork, isWaiting, starved bool
+	stock                       summaryStock
+}
+
+func (l *shardLook) at(s logtypes.Shard) {
+	var followed bool
+	if l.view, followed = l.worker.View(s); !followed {
+		return
+	}
+	// A stand-by would only do the same work again. It begins once the worker ahead has lost its pin, which takes a record.
+	if l.worker.Turn(s, l.view.Pins) > 0 {
+		return
+	}
+	now := l.client.LogTime()
+	for i := range l.view.Datasets {
+		d := &l.view.Datasets[i]
+		if sample := l.policy.Summaries.Sample(&d.Dataset); sample != nil || len(d.SummarySets) > 0 {
+			l.hasWork = true
+			l.atDataset(d, sample, now)
+		}
+	}
+}
+
+func (l *shardLook) atDataset(d *worker.Dataset, sample *shard.Block, now logtypes.Time) {
+	for _, s := range d.Summaries {
+		s.EachBlob(func(shard.BlobID) { l.stock.blobs++ })
+		l.stock.bytes += int(s.Bytes)
+	}
+	for _, job := range l.policy.Corrections(&d.Dataset) {
+		key := summaryKey{kind: correctKind, times: shard.Interval{From: job.From}}
+		if job.Ahead {
+			key.set = d.Announcement.Position
+		}
+		l.begin(d, key, correctionLane, 0, func(ctx context.Context, t *task) error { return t.correct(ctx, &job) })
+	}
+
+	sets := make([]tableSet, len(d.SummarySets))
+	var jobs []plan.SummaryJob
+	drop := shard.DropSummaries{Dataset: d.ID}
+	for i, set := range d.SummarySets {
+		if sets[i] = (tableSet{SummarySet: set, tables: l.parse(set.Spec)}); len(sets[i].tables) > 0 {
+			planned := l.policy.Summaries.Plan(&d.Dataset, set, now)
+			sets[i].filled, jobs, drop.Blobs = planned.Filled, append(jobs, planned.Jobs...), append(drop.Blobs, blobsOf(planned.Drops)...)
+		}
+	}
+	wishes := l.wishesOf(&d.Dataset, now)
+	if drop.Sets = needless(sets, wishes); len(drop.Sets)+len(drop.Blobs) > 0 {
+		l.begin(d, summaryKey{kind: dropKind}, recordLane, 0, func(ctx context.Context, t *task) error {
+			_, err := t.append(ctx, &drop)
+			return err
+		})
+	}
+	if sample != nil && len(drop.Sets) == 0 {
+		l.chooseTables(d, sample, sets, wishes, now)
+	}
+
+	slices.SortStableFunc(jobs, plan.LatestFirst)
+	for _, job := range jobs {
+		lane, due, tables := latestLane, job.Due, l.parse(job.Set.Spec)
+		if due == 0 {
+			lane, due = historyLane, math.MaxInt64
+		}
+		if !slices.Contains(drop.Sets, job.Set.ID) {
+			l.begin(d, summaryKey{set: job.Set.ID, times: job.Times}, lane, due, func(ctx context.Context, t *task) error { return t.summarize(ctx, &job, tables) })
+		}
+	}
+}
+
+// chooseTables begins a job that adds a set, if one is wanted.
+func (l *shardLook) chooseTables(d *worker.Dataset, sample *shard.Block, sets []tableSet, all wishes, now logtypes.Time) {
+	learns := !slices.ContainsFunc(sets, func(set tableSet) bool { return set.Learned })
+	next, budget := l.nextWishes(&d.Dataset, sets, all, now)
+	if !learns && len(next) == 0 {
+		unserved := all.unservedBy(sets)
+		l.isWaiting = l.isWaiting || len(unserved) > 0 && !unserved.haveGathered(now)
+		return
+	}
+	l.begin(d, summaryKey{kind: chooseKind}, latestLane, 0, func(ctx context.Context, t *task) error {
+		return t.addSet(ctx, sample, learns, func(in engine.Block) (summary.Set, error) {
+			if learns {
+				return summary.Learn(ctx, in, l.cfg.Hurry)
+			}
+			return fitWithin(ctx, next, budget, in)
+		})
+	})
+}
+
+// begin runs a job on the dataset as the look saw it, unless its key is taken or its lane is full.
+func (l *shardLook) begin(d *worker.Dataset, key summaryKey, in lane, due logtypes.Time, do func(context.Context, *task) error) {
+	key.shard, key.dataset = l.view.Shard, d.ID
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	until, taken := l.resting[key]
+	if until.IsZero() {
+		l.stock.jobs++
+	}
+	if taken || l.free[in] == 0 {
+		l.starved = l.starved || !taken
+		return
+	}
+	l.resting[key] = time.Time{}
+	l.free[in]--
+	t := l.newTask(key.shard, d.ID, &replay.Snapshot{Dataset: d.Dataset, Position: l.view.Position}, due)
+	l.work.Go(func() {
+		ctx, cancel := context.WithTimeout(l.ctx, summaryTimeout)
+		defer cancel()
+		err := catchPanic(func() error { return do(ctx, t) })
+		if lost, ok := errors.AsType[*unreadableSummary](err); ok {
+			err = t.dropSummaries(ctx, lost.summary)
+		}
+		l.end(key, in, err)
+	})
+}
+
+func (k *keeper) end(key summaryKey, in lane, err error) {
+	rest := restAfterSummary
+	switch {
+	case err == nil || errors.Is(err, errRemoved):
+		rest = tick // A record that was void must not be tried again before this node has seen why.
+	case errors.Is(err, errNoRoomForWishes):
+		rest = restAfterWishes
+	case errors.Is(err, errTooManyRemoved):
+		rest = shard.AnnouncementLasts
+	case k.cfg.Hurry:
+		rest = time.Second
+		fallthrough
+	default:
+		if !errors.Is(err, context.Canceled) && !errors.Is(err, errCostly) {
+			k.metrics.summaries.WithLabelValues(failed).Inc()
+			k.logger.Warn("a job for summaries failed, and will be tried again", "shard", key.shard, "dataset", key.dataset, "error", err)
+		}
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.resting[key] = time.Now().Add(rest)
+	k.free[in]++
+	for s, kept := range k.shards {
+		if kept.starved || s == key.shard {
+			kept.due = time.Time{}
+		}
+	}
+	select {
+	case k.freed <- struct{}{}:
+	default:
+	}
+}

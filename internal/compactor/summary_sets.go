@@ -1,0 +1,151 @@
+package compactor
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/engine"
+	"github.com/lanternwatch/shardlog/internal/replay"
+	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/summary"
+)
+
+// A dataset's first set of tables is learned from its rows. Each further set has tables that queries have wished for,
+// and is filled over history. When there are too many sets, one is made for all the wishes, and the others go once it is filled.
+
+const (
+	// wishesGather is how long after the last new wish a set is made, so that a dashboard's panels share one.
+	// They gather for at most wishesGatherAtMost.
+	wishesGather, wishesGatherAtMost = time.Second, 5 * time.Second
+	// leastWishLife is how long a wish counts that was made only once. One that has been in use for longer counts for twice that time.
+	leastWishLife = 36 * time.Hour
+	// wishedCost bounds what the tables of all wishes take to build, in nanoseconds a row.
+	wishedCost = 250
+	// No set is added while the summaries that last take over one in bytesShare of what the blocks do, plus freeBytes.
+	bytesShare, freeBytes = 20, 256 << 20
+)
+
+// errNoRoomForWishes rests a dataset's wishes.
+var errNoRoomForWishes = errors.New("no further table fits in the budget")
+
+// A tableSet is a set with its tables, which are nil if this build can't make them.
+type tableSet struct {
+	*shard.SummarySet
+	tables summary.Set
+	filled bool
+}
+
+// wishes are those of a dataset that still count, the latest used first.
+type wishes []wish
+
+type wish struct {
+	table summary.Set
+	made  logtypes.Time
+}
+
+func (k *keeper) wishesOf(d *shard.Dataset, now logtypes.Time) (live wishes) {
+	for _, w := range slices.Backward(d.Wishes()) {
+		life := min(max(2*time.Duration(w.Used-w.Made), leastWishLife), shard.WishLasts)
+		if table := k.parse(w.Spec); table != nil && now < w.Used.Add(life) {
+			live = append(live, wish{table, w.Made})
+		}
+	}
+	return live
+}
+
+// unservedBy returns the wishes that none of the sets serves.
+func (all wishes) unservedBy(sets []tableSet) wishes {
+	return slices.DeleteFunc(slices.Clone(all), func(w wish) bool {
+		return slices.ContainsFunc(sets, func(set tableSet) bool { return set.tables != nil && set.tables.Serves(w.table) })
+	})
+}
+
+// haveGathered reports whether there are wishes, and no more are expected soon.
+func (all wishes) haveGathered(now logtypes.Time) bool {
+	return slices.ContainsFunc(all, func(w wish) bool { return now >= w.made.Add(wishesGatherAtMost) }) ||
+		len(all) > 0 && !slices.ContainsFunc(all, func(w wish) bool { return now < w.made.Add(wishesGather) })
+}
+
+// needless returns the sets that can't be used, or that serve no wish which a learned or a later set does not.
+func needless(sets []tableSet, all wishes) (ids []logtypes.Position) {
+	for i, set := range sets {
+		others := slices.DeleteFunc(slices.Clone(sets), func(other tableSet) bool { return !other.filled || !other.Learned && other.ID <= set.ID })
+		left := all.unservedBy(others)
+		if set.tables == nil || !set.Learned && len(left.unservedBy(sets[i:i+1])) == len(left) {
+			ids = append(ids, set.ID)
+		}
+	}
+	return ids
+}
+
+// nextWishes returns what a further set should serve, and what it may cost.
+func (k *keeper) nextWishes(d *shard.Dataset, sets []tableSet, all wishes, now logtypes.Time) (next wishes, budget float64) {
+	next = all.unservedBy(sets)
+	if !next.haveGathered(now) || len(sets) == shard.MaxSummarySets || !k.hasRoomForBytes(d) {
+		return nil, 0
+	}
+	if len(sets) == shard.MaxSummarySets-1 {
+		return all.unservedBy(slices.DeleteFunc(slices.Clone(sets), func(set tableSet) bool { return !set.Learned })), wishedCost
+	}
+	budget = wishedCost
+	for _, set := range sets {
+		if !set.Learned {
+			budget -= set.tables.Cost()
+		}
+	}
+	return next, budget
+}
+
+func (k *keeper) hasRoomForBytes(d *shard.Dataset) bool {
+	widths, room := k.policy.Summaries.Widths, int64(freeBytes)
+	for _, b := range d.Blocks {
+		room += int64(b.Bytes / bytesShare)
+	}
+	for _, s := range d.Summaries {
+		if time.Duration(s.Times.To-s.Times.From) > widths[len(widths)-1] {
+			room -= int64(s.Bytes)
+		}
+	}
+	return room > 0
+}
+
+// addSet chooses tables by a sample of the dataset's rows, and adds their set.
+func (t *task) addSet(ctx context.Context, sample *shard.Block, learned bool, choose func(engine.Block) (summary.Set, error)) error {
+	source, err := replay.OpenBlock(ctx, t.cfg.Blobs, t.shard, sample)
+	if err != nil {
+		return err
+	}
+	in := t.columnsOf(source.Header, source)
+	if in.Hidden, err = t.hidden(ctx, sample, source.Header, source); err != nil {
+		return err
+	}
+	var tables summary.Set
+	err = t.compute(ctx, source.TextBytes, func() (err error) {
+		tables, err = choose(in)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	set := shard.SummarySet{Spec: tables.Encode(), Fields: tables.Fields(), Learned: learned}
+	_, err = (&uploads{task: t}).commit(ctx, &shard.AddSummarySet{Dataset: t.dataset, Seen: t.snap.Position, Set: set})
+	return err
+}
+
+// fitWithin returns tables for as many of the first wishes as fit in a budget.
+func fitWithin(ctx context.Context, all wishes, budget float64, sample engine.Block) (summary.Set, error) {
+	for ; len(all) > 0; all = all[:len(all)*2/3] {
+		var wanted summary.Set
+		for _, w := range all {
+			wanted = append(wanted, w.table...)
+		}
+		tables, err := summary.Fit(ctx, wanted, sample)
+		if err != nil || tables.Cost() <= budget && len(tables.Encode()) <= shard.MaxSetBytes/2 {
+			return tables, err
+		}
+	}
+	return nil, errNoRoomForWishes
+}
