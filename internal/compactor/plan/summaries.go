@@ -318,7 +318,7 @@ func lackOf(c *cell, summaries []*shard.Summary) (l lack) {
 	return l
 }
 
-// planCell adds a job for a cell if one is due. It reports whether the cell lacks much, or is about to be made anew.
+// planCell adds a job for a cell if one is due. It reports whether the cell lacks much, is in pieces, or is about to be made anew.
 func (p *summaryPlanner) planCell(c *cell) (isBusy bool) {
 	job := SummaryJob{Set: p.set, Times: c.times, ExpectedRows: p.expectedRows(c), Replaces: c.own}
 	isSpent := slices.ContainsFunc(c.own, p.isSpent)
@@ -351,7 +351,7 @@ func (p *summaryPlanner) planCell(c *cell) (isBusy bool) {
 		p.plan.Jobs = append(p.plan.Jobs, job)
 	}
 	p.plan.Filled = p.plan.Filled && !(inBulk && isQuiet)
-	return isSpent || inBulk && hasEnded
+	return isSpent || hasEnded && (inBulk || len(c.own) > 1)
 }
 
 // isOverdue is for a cell that is never quiet: it is still open, or blocks keep coming.
