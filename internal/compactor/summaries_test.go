@@ -12,8 +12,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus/testutil"
-
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
 	"github.com/lanternwatch/shardlog/internal/base/version"
@@ -137,7 +135,7 @@ func (s *summarized) counted(of *shard.Summary) map[any]int {
 	rows, err := table.ReadRows(data[table.Keys.Offset:][:table.Keys.Length])
 	s.must(err)
 	classes := rows.With(nil)
-	column, _ := classes.Header.Find("who")
+	column, _ := classes.Block.Header.Find("who")
 	who, err := rows.Column(column)
 	s.must(err)
 	for class, events := range classes.Events {
@@ -243,12 +241,12 @@ func TestADeleteIsSubtractedAtOnceAndErasedLater(t *testing.T) {
 		s.restart(time.Minute)
 		s.ingest(40)
 		time.Sleep(2 * time.Minute)
-		read := testutil.ToFloat64(s.node.metrics.summarizedRows)
+		before := blobsOf(s.dataset().Summaries)
 
 		s.delete("user-7")
 		s.requireCovered()
 		time.Sleep(10 * time.Second)
-		if s.check() == 0 || testutil.ToFloat64(s.node.metrics.summarizedRows) != read {
+		if s.check() == 0 || !slices.Equal(blobsOf(s.dataset().Summaries), before) {
 			t.Error("the delete's rows were not saved, or had blocks summarized again")
 		}
 

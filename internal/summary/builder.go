@@ -208,9 +208,10 @@ func (t *Table) pack(dst []byte, made *engine.Table) ([]byte, error) {
 	for _, n := range events {
 		plain = wire.AppendUvarint(plain, n)
 	}
+	packer := newPacker()
 	section := func() Section {
 		start := len(dst)
-		dst = packer().EncodeAll(plain, dst)
+		dst = packer.EncodeAll(plain, dst)
 		return Section{Length: int64(len(dst) - start)}
 	}
 	t.Keys = section()

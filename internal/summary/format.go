@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"hash/crc32"
 	"slices"
-	"sync"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -27,15 +26,15 @@ var (
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)
 	edition    = crc32.Checksum(fmt.Append(nil, formatVersion, engine.Meaning()), castagnoli)
 
-	packer = sync.OnceValue(func() *zstd.Encoder {
-		w, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithAllLitEntropyCompression(true), zstd.WithWindowSize(1<<20)) // The options are valid.
-		return w
-	})
-	unpacker = sync.OnceValue(func() *zstd.Decoder {
-		r, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(maxSectionBytes)) // The options are valid.
-		return r
-	})
+	// unpacker has channels, so a test in virtual time must not be the one to make it.
+	unpacker, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(maxSectionBytes)) // The options are valid.
 )
+
+// newPacker is for one table, which costs far more to make.
+func newPacker() *zstd.Encoder {
+	w, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithAllLitEntropyCompression(true), zstd.WithWindowSize(1<<20), zstd.WithEncoderConcurrency(1)) // The options are valid.
+	return w
+}
 
 // A Directory says which tables a summary has, and where they lie. It is immutable.
 type Directory struct {
@@ -192,7 +191,7 @@ func (r *Rows) With(states []*engine.States) *engine.Classes {
 
 // ReadRows decodes the section of the table's keys. It fails with ErrUnreadable.
 func (t *Table) ReadRows(section []byte) (*Rows, error) {
-	data, err := unpacker().DecodeAll(section, nil)
+	data, err := unpacker.DecodeAll(section, nil)
 	if err != nil {
 		return nil, ErrUnreadable
 	}
@@ -218,7 +217,7 @@ func (t *Table) ReadRows(section []byte) (*Rows, error) {
 
 // ReadStates decodes the section of one of the table's measures. It fails with ErrUnreadable.
 func (t *Table) ReadStates(measure int, section []byte) (*engine.States, error) {
-	data, err := unpacker().DecodeAll(section, nil)
+	data, err := unpacker.DecodeAll(section, nil)
 	if err != nil {
 		return nil, ErrUnreadable
 	}
