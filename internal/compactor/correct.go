@@ -132,7 +132,8 @@ func (t *task) findNewlyHidden(ctx context.Context, found *newlyHidden, ahead bo
 		if position <= found.after {
 			return
 		}
-		if found.count += len(added); found.count <= most {
+		found.count += len(added)
+		if found.count <= most {
 			for _, row := range added {
 				by[row] = position
 			}
@@ -184,7 +185,8 @@ func (t *task) pick(ctx context.Context, found *newlyHidden, fields []string) er
 		}
 	}
 	return t.compute(ctx, 0, func() (err error) {
-		if found.picked, err = picker.Block(); err == nil {
+		found.picked, err = picker.Block()
+		if err == nil {
 			found.times, err = found.picked.Column(block.TimeColumn)
 		}
 		return err
@@ -261,7 +263,8 @@ func (t *task) saveCorrections(ctx context.Context, summaries []*shard.Summary, 
 		if t.isOutdated(nil, s.Position) {
 			return nil // The shard has dropped it, and the others are planned again.
 		}
-		if record.Summaries[i].Removal, err = out.addRemoval(ctx, removed[i]); err != nil {
+		record.Summaries[i].Removal, err = out.addRemoval(ctx, removed[i])
+		if err != nil {
 			return err
 		}
 		rows += removed[i].Rows

@@ -192,7 +192,8 @@ type shardLook struct {
 
 func (l *shardLook) at(s logtypes.Shard) {
 	var followed bool
-	if l.view, followed = l.worker.View(s); !followed {
+	l.view, followed = l.worker.View(s)
+	if !followed {
 		return
 	}
 	// A stand-by would only do the same work again. It begins once the worker ahead has lost its pin, which takes a record.
@@ -226,13 +227,15 @@ func (l *shardLook) atDataset(d *worker.Dataset, sample *shard.Block, now logtyp
 	var jobs []plan.SummaryJob
 	drop := shard.DropSummaries{Dataset: d.ID}
 	for i, set := range d.SummarySets {
-		if sets[i] = (tableSet{SummarySet: set, tables: l.parse(set.Spec)}); len(sets[i].tables) > 0 {
+		sets[i] = (tableSet{SummarySet: set, tables: l.parse(set.Spec)})
+		if len(sets[i].tables) > 0 {
 			planned := l.policy.Summaries.Plan(&d.Dataset, set, now)
 			sets[i].filled, jobs, drop.Blobs = planned.Filled, append(jobs, planned.Jobs...), append(drop.Blobs, blobsOf(planned.Drops)...)
 		}
 	}
 	wishes := l.wishesOf(&d.Dataset, now)
-	if drop.Sets = needless(sets, wishes); len(drop.Sets)+len(drop.Blobs) > 0 {
+	drop.Sets = needless(sets, wishes)
+	if len(drop.Sets)+len(drop.Blobs) > 0 {
 		l.begin(d, summaryKey{kind: dropKind}, recordLane, 0, func(ctx context.Context, t *task) error {
 			_, err := t.append(ctx, &drop)
 			return err

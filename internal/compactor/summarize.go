@@ -141,7 +141,8 @@ func (b *building) addSource(ctx context.Context, s *shard.Summary, mayReread bo
 	}
 	var complete bool
 	err = b.yielding(ctx, 0, func() (err error) {
-		if complete, err = b.builder.AddSummary(ctx, data); err != nil && ctx.Err() == nil {
+		complete, err = b.builder.AddSummary(ctx, data)
+		if err != nil && ctx.Err() == nil {
 			return &unreadableSummary{s, err}
 		}
 		return err
@@ -180,7 +181,8 @@ func (b *building) addBlock(ctx context.Context, listed *shard.Block, parts []sh
 		return err
 	}
 	columns := columnsFor(source.Header, b.job.Set.Fields)
-	if source, err = source.Prefetch(columns); err != nil {
+	source, err = source.Prefetch(columns)
+	if err != nil {
 		return err
 	}
 	in := b.columnsOf(source.Header, source)
@@ -292,12 +294,14 @@ func (t *task) saveSummary(ctx context.Context, job *plan.SummaryJob, made shard
 		return nil
 	}
 	out := uploads{task: t}
-	if made.Blob, err = out.add(ctx, data); err != nil {
+	made.Blob, err = out.add(ctx, data)
+	if err != nil {
 		return err
 	}
 	if removed != nil {
 		made.Removed = make([]shard.Removal, 1)
-		if made.Removed[0], err = out.addRemoval(ctx, removed); err != nil {
+		made.Removed[0], err = out.addRemoval(ctx, removed)
+		if err != nil {
 			return err
 		}
 	}

@@ -119,7 +119,8 @@ func (t *task) addSet(ctx context.Context, sample *shard.Block, learned bool, ch
 		return err
 	}
 	in := t.columnsOf(source.Header, source)
-	if in.Hidden, err = t.hidden(ctx, sample, source.Header, source); err != nil {
+	in.Hidden, err = t.hidden(ctx, sample, source.Header, source)
+	if err != nil {
 		return err
 	}
 	var tables summary.Set

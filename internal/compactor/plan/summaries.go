@@ -413,7 +413,8 @@ func (p *summaryPlanner) withFiner(c *cell, own []*shard.Summary) ([]*shard.Summ
 func (p *summaryPlanner) firstJobOf(blocks []*shard.Block, c *cell) []*shard.Block {
 	var rows uint64
 	for i, b := range blocks {
-		if rows += RowsIn(b, c.times); rows >= p.JobRows {
+		rows += RowsIn(b, c.times)
+		if rows >= p.JobRows {
 			return blocks[:i+1]
 		}
 	}

@@ -150,7 +150,8 @@ func TestAStreamIsSummarizedOnceAndSoon(t *testing.T) {
 				rows := c.rate * uint32(c.every.Seconds())
 				r.now = r.now.Add(c.every)
 				r.save(Main, rows, r.now.Add(-c.every), r.now)
-				if late += rows / 50; late >= 2*KeepRows {
+				late += rows / 50
+				if late >= 2*KeepRows {
 					r.save(Late, late, r.now.Add(-15*time.Minute), r.now.Add(-time.Minute))
 					late = 0
 				}
@@ -198,7 +199,8 @@ func TestASmallDatasetHasNoSummaries(t *testing.T) {
 	for hour := range time.Duration(30) {
 		r.save(Main, 100_000, r.now.Add(-(hour+1)*time.Hour), r.now.Add(-hour*time.Hour))
 	}
-	if r.work(); len(r.dataset().SummarySets) > 0 {
+	r.work()
+	if len(r.dataset().SummarySets) > 0 {
 		t.Error("it has a set")
 	}
 }
@@ -216,7 +218,8 @@ func TestSummariesAreMadeAnewAsErasureComesToThem(t *testing.T) {
 	}
 	r.append(&corrections)
 	read := r.read
-	if r.work(); r.read != read {
+	r.work()
+	if r.read != read {
 		t.Fatal("summaries were made anew before any erasure")
 	}
 	for blocks := range slices.Chunk(r.dataset().Blocks, 72) {
