@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/lanternwatch/shardlog/internal/relational"
-	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 func TestAnEventAsJSONHasItsObjects(t *testing.T) {
@@ -17,18 +16,64 @@ func TestAnEventAsJSONHasItsObjects(t *testing.T) {
 		"SELECT to_jsonb(d) ? 'u', to_jsonb(d) ? 'id', to_jsonb(d)->'other' IS NULL FROM d":                                "[[true false true]]",
 		`SELECT to_jsonb(d) @> '{"u": {"id": 7}}', to_jsonb(d) @> '{"u": {"id": 8}}', to_jsonb(d) @> '{"u.id": 7}' FROM d`: "[[true false true]]",
 		"SELECT j->'u'->>'id', count(*) FROM (SELECT to_jsonb(d) AS j FROM d) t GROUP BY 1":                                "[[7 1]]",
+		"SELECT j->'u'->>'id' FROM (SELECT to_jsonb(d) AS j FROM d LIMIT 1) t":                                             "[[7]]",
 		"SELECT to_jsonb(d)->>'u.id' FROM d GROUP BY to_jsonb(d)":                                                          "[[7]]",
 	} {
 		if a := c.expect(text, rows); len(a.Warnings) > 0 {
 			t.Errorf("%s warns %q", text, a.Warnings)
 		}
 	}
-	a := c.scan("SELECT j->'u'->>'id' FROM (SELECT to_jsonb(d) AS j FROM d LIMIT 1) t")
-	isolate.ExpectFailure(t, "DIA2", isolate.Limits{}, func(t *testing.T) {
-		if got := fmt.Sprint(a.Rows); got != "[[7]]" && len(a.Warnings) == 0 {
-			t.Errorf("above its scan the member is %s, with no warning", got)
+}
+
+// DIA2. Each check must give the same however the event has come to it.
+func TestAnEventAsJSONMeansTheSameWhereverItFlows(t *testing.T) {
+	c := newCluster(t, 1, 1)
+	c.sendEvents(fields{"u.id": int64(7), "u.home.city": "Oslo", "k": "u", "dotted": "u.home", "a": int64(1), "a.b": int64(2), "body": `{"x.y": 1, "p": {"q": 2}}`})
+	checks := map[string]string{
+		"$->'u'->>'id', $->>'u.id', $->'u'->>'home.city', $->'u.home'->>'city', $->>'u'":                       `7 7 Oslo Oslo {"id": 7, "home": {"city": "Oslo"}}`,
+		"$->($->>'k')->>'id', $->($->>'dotted')->>'city', $#>>ARRAY[$->>'k', 'home.city'], $#>>'{u,id}'":       "7 Oslo Oslo 7",
+		"$ ? 'u', $ ? ($->>'k'), $->'u' ? 'home.city', $ ?& '{u,u.id}', $ ? 'id', $->'u.' IS NULL":             "true true true true false true",
+		`$ @> '{"u": {"id": 7}, "u.home": {"city": "Oslo"}}', $ @> '{"u": {"id": 8}}', '{"u": {}}' <@ $`:       "true false true",
+		"($ - 'u') ? 'u.id', ($ - ARRAY['u.home', 'k'])->>'u', ($ #- '{u,home}')->>'u'":                        `false {"id": 7} {"id": 7}`,
+		"jsonb_set($, '{u,id}', '8')->>'u.id', ($ || '{}')->'u'->>'id', jsonb_extract_path_text($, 'u', 'id')": "8 7 7",
+		"jsonb_build_array($)#>>'{0,u,id}', $::text::jsonb->'u'->>'id', $::text LIKE '%\"u.id\": 7%'":          "7 7 true",
+		"$->>'a', $->>'a.b'": "1 2",
+		// JSON that the sender put in a string keeps PostgreSQL's meaning.
+		"($->>'body')::jsonb->'x', ($->>'body')::jsonb->'p.q', '{\"u.id\": 7}'::jsonb->'u'": "NULL NULL NULL",
+	}
+	for _, flow := range []struct{ json, from string }{
+		{"to_jsonb(d)", "d"},
+		{"to_jsonb(d)", "d GROUP BY to_jsonb(d)"},
+		{"to_jsonb(t)", "(SELECT * FROM d LIMIT 1) t"},
+		{"(jsonb_agg(d)->0)", "d"},
+		{"(array_agg(to_jsonb(d)))[1]", "d"},
+		{"j", "(SELECT to_jsonb(d) AS j FROM d LIMIT 1) t"},
+		{"j", "(SELECT to_jsonb(d) AS j, count(*) FROM d GROUP BY 1) t"},
+		{"j", "(SELECT DISTINCT ON (k) to_jsonb(d) AS j FROM d ORDER BY k, time) t"},
+		{"j", "(SELECT NULL::jsonb AS j WHERE false UNION SELECT to_jsonb(d) FROM d) t"},
+		{"j", "(SELECT first_value(to_jsonb(d)) OVER (ORDER BY time) AS j FROM d) t"},
+		{"j", "jsonb_array_elements((SELECT jsonb_agg(d) FROM d)) t (j)"},
+		{"j", "unnest(ARRAY(SELECT to_jsonb(d) FROM d)) t (j)"},
+		{"j", "d, LATERAL (SELECT to_jsonb(d) AS j LIMIT 1) t"},
+		{"to_jsonb(y)", "d x LEFT JOIN d y ON x.a = y.a"},
+		{"(SELECT to_jsonb(d) FROM d LIMIT 1)", "d"},
+	} {
+		for columns, row := range checks {
+			text := "SELECT " + strings.ReplaceAll(columns, "$", flow.json) + " FROM " + flow.from
+			if a := c.expect(text, "[["+row+"]]"); len(a.Warnings) > 0 {
+				t.Errorf("%s warns %q", text, a.Warnings)
+			}
 		}
-	})
+	}
+	c.expect("SELECT count(*) FROM d WHERE (SELECT to_jsonb(d) FROM d LIMIT 1)->k->>'id' = '7'", "[[1]]")
+	c.expect("SELECT count(*) FROM d t WHERE EXISTS (SELECT 1 FROM jsonb_each_text(to_jsonb(t)) WHERE value = 'Oslo')", "[[1]]")
+	c.expect("SELECT (SELECT to_jsonb(t)->'u'->>'id' FROM d x WHERE x.a = t.a) FROM d t", "[[7]]")
+	c.expect("SELECT (SELECT to_jsonb(t.*)->'u'->>'id') FROM (SELECT * FROM d LIMIT 1) t", "[[7]]")
+	c.expect("SELECT (SELECT to_jsonb(t) FROM (SELECT 5 AS t) x) FROM d t", "[[5]]")
+	if a, err := c.try(Request{SQL: "SELECT to_jsonb(t) FROM d LEFT JOIN (SELECT * FROM d LIMIT 1) t ON true"}); err == nil {
+		t.Errorf("a row that may be missing was taken for a field: %v", a.Rows)
+	}
+	c.expect("SELECT body->'x', body->'p.q', body ? 'x', to_jsonb(d) ? 'u' FROM d", "[[NULL NULL false true]]")
 }
 
 func TestATimeThatWasReadBackIsNoDistanceFromItsEvents(t *testing.T) {

@@ -187,51 +187,66 @@ func (c clause) timesAsShown(e *pg.A_Expr) *pg.Node {
 	return operatorNode(symbol, functionNode("date_trunc", unit, sides[0]), functionNode("date_trunc", unit, sides[1]))
 }
 
-// wholeRow returns the relation that t.* stands for, or a bare t that is no column. Otherwise it returns nil.
-func (c clause) wholeRow(node *pg.Node) *relation {
+// wholeRow returns the relation that t.* stands for, or a bare t that is no column, and the scope that has it. Otherwise it returns nil.
+func (c clause) wholeRow(node *pg.Node) (*relation, *parse.Scope) {
 	name := c.names.Name(node.GetColumnRef())
 	item, at := name.Item, name.Scope
 	if name.Bare && !name.Star {
 		item, at = c.scope.Find(name.Column)
 	} else if !name.Star || len(name.Parts) != 2 {
-		return nil
+		return nil, nil
 	}
-	if item == nil || at != c.scope {
-		return nil
+	if item == nil {
+		return nil, nil
 	}
 	// A column of that name comes first. Where a dataset has too many fields to list, only the listed ones count.
-	columns := slices.DeleteFunc(c.candidates(c.visible[at].entries, name.Column), func(e entry) bool {
-		return e.table != nil && name.Bare && !c.listsField(e.table, name.Column) && !c.hasObject(e.table, name.Column)
-	})
-	if name.Bare && len(columns) > 0 {
-		return nil
+	isColumn := func(e entry) bool {
+		return e.table == nil || c.listsField(e.table, name.Column) || c.hasObject(e.table, name.Column)
 	}
-	return c.relation(item, at)
+	for in := c.scope; name.Bare && in != at.Parent; in = in.Parent {
+		if slices.ContainsFunc(c.candidates(c.visible[in].entries, name.Column), isColumn) {
+			return nil, nil
+		}
+	}
+	return c.relation(item, at), at
 }
 
 // anyEvent returns, for count(t.*) of a dataset, a column that is NULL just where an outer join found no event.
 func (c clause) anyEvent(node *pg.Node) *pg.Node {
-	r := c.wholeRow(node)
+	r, at := c.wholeRow(node)
 	if !r.isDataset() {
 		return nil
 	}
-	return c.fieldVariable(r.entries[0].table, sql.TimeField).node
+	return c.carry(c.fieldVariable(r.entries[0].table, sql.TimeField).node, r.name, c.scope, at)
 }
 
 // exprOrRow is expr, but takes a whole row for the JSON object of its columns.
 func (c clause) exprOrRow(node *pg.Node) *pg.Node {
-	r := c.wholeRow(node)
+	r, at := c.wholeRow(node)
 	if r.isDataset() {
-		return functionNode(bind.EventFunction, c.fieldVariable(r.entries[0].table, sql.TimeField).node)
+		t := r.entries[0].table
+		event := functionNode(bind.DottedFunction, functionNode(bind.EventFunction, c.fieldVariable(t, sql.TimeField).node))
+		if at == c.scope {
+			return event
+		}
+		return c.carry(c.tableVariable(t, event).node, r.name, c.scope, at) // Nothing is pushed into a scan from an inner query.
 	}
-	if r == nil || c.visible[c.scope].hasOuterJoin { // A row that an outer join left NULL can't be told from a row of NULLs.
+	if r == nil {
 		return c.expr(node)
 	}
-	var members []*pg.Node
-	for _, column := range c.expand(r.entries) {
-		members = append(members, pg.MakeAConstStrNode(column.name, 0), column.node)
+	if c.visible[at].hasOuterJoin { // A row that an outer join left NULL can't be told from a row of NULLs.
+		refuseWholeRow(r.name)
 	}
-	return objectNode(members)
+	var members []*pg.Node
+	hasDots := false
+	for _, column := range c.expand(r.entries) {
+		members, hasDots = append(members, pg.MakeAConstStrNode(column.name, 0), column.node), hasDots || strings.Contains(column.name, ".")
+	}
+	object := objectNode(members)
+	if hasDots {
+		object = functionNode(bind.DottedFunction, object)
+	}
+	return c.carry(object, r.name, c.scope, at)
 }
 
 // objectNode is jsonb_build_object for any number of keys and values.

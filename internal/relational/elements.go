@@ -82,9 +82,11 @@ func generateSubscripts(b *binder, name string, args []*pg.Node) *setCall {
 }
 
 // jsonValue returns the column called value of a function such as jsonb_each or jsonb_each_text, and what fills it.
-func (b *binder) jsonValue(function string) (*variable, func(string) value.Value) {
+func (b *binder) jsonValue(function string, of *pg.Node) (*variable, func(string) value.Value) {
 	if !strings.HasSuffix(function, "_text") {
-		return b.newVariable("value", b.ofType(jsonTypeOf(function))), value.String
+		v := b.newVariable("value", b.ofType(jsonTypeOf(function)))
+		v.slot.Dotted = b.typed(of).Dotted
+		return v, value.String
 	}
 	return b.newVariable("value", b.ofType("text")), functions.JSONToText
 }
@@ -100,7 +102,7 @@ func (c clause) jsonArgument(name string, args []*pg.Node) *pg.Node {
 }
 
 func jsonArrayElements(b *binder, name string, args []*pg.Node) *setCall {
-	v, convert := b.jsonValue(name)
+	v, convert := b.jsonValue(name, args[0])
 	return b.elementsOf(name, args[0], v, func(element string) value.Value {
 		if name == "json_array_elements_text" && jsontext.KindOf(element) >= jsontext.Array {
 			refuse("%s would write arrays and objects as jsonb does. PostgreSQL's json keeps their spacing, and the order of their keys. Use jsonb", name)
@@ -111,7 +113,7 @@ func jsonArrayElements(b *binder, name string, args []*pg.Node) *setCall {
 
 // jsonEach is also jsonb_object_keys.
 func jsonEach(b *binder, name string, args []*pg.Node) *setCall {
-	v, convert := b.jsonValue(name)
+	v, convert := b.jsonValue(name, args[0])
 	vars := []*variable{b.newVariable("key", b.ofType("text")), v}
 	if strings.HasSuffix(name, "_keys") {
 		vars, vars[0].name = vars[:1], name

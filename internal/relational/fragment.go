@@ -201,7 +201,11 @@ func (w *scanWriter) subquery(v *variable, node *pg.SubPlan) (written *pg.Node) 
 	case w.unrun:
 		return unknownNode("(subquery)")
 	default:
-		return w.constant(v.slot, sub.planned.scalar(v.column))
+		written = w.constant(v.slot, sub.planned.scalar(v.column))
+		if v.slot.Dotted {
+			return functionNode(bind.DottedFunction, written)
+		}
+		return written
 	}
 	test := node.Testexpr.GetList().Items[0]
 	if bind.ComparesAsFloats(w.typed(test), sub.query.columns[0].out.slot) {

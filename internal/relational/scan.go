@@ -233,11 +233,11 @@ func (p *planner) pushInto(t *table, root *pg.Node, nullable bool) *pg.Node {
 }
 
 // tableVariable returns the variable for an expression that a dataset's scan computes.
-func (p *planner) tableVariable(t *table, def *pg.Node) *variable {
-	text := "\xff" + p.canonical(def) // No field has such a name.
+func (b *binder) tableVariable(t *table, def *pg.Node) *variable {
+	text := "\xff" + b.canonical(def) // No field has such a name.
 	v := t.byName[text]
 	if v == nil {
-		v = p.define(p.describe(def), def)
+		v = b.define(b.describe(def), def)
 		v.table, t.byName[text], t.vars = t, v, append(t.vars, v)
 	}
 	return v

@@ -233,10 +233,14 @@ func (b *binder) notAColumn(sc *parse.Scope, name string) *pg.Node {
 		return b.systemFunction("current_user", nil)
 	}
 	if item, _ := sc.Find(name); item != nil {
-		refuse("%q is a table, and a whole row is a value only to to_jsonb and jsonb_agg, where there is no outer join; name its columns", name)
+		refuseWholeRow(name)
 	}
 	refuseColumn(name)
 	return nil
+}
+
+func refuseWholeRow(name string) {
+	refuse("%q is a table, and a whole row is a value only to to_jsonb and jsonb_agg, where there is no outer join; name its columns", name)
 }
 
 // carry makes an expression that was found in an outer scope usable in an inner

@@ -95,6 +95,7 @@ type Expr struct {
 	Temporal bool // may give a time or an interval
 	Quoted   bool // a string constant that is a quoted literal, and so may yet take another type
 	OfField  bool // a string constant that is a field's time or array, and so keeps its Collation
+	Dotted   bool // may give JSON that was made from a whole row: see bind/event.go
 	ByBytes  bool // may give the strings of a field that has BytesOption
 	Clamped  bool // a constant time beyond int64, held at its limit: good only for comparing
 }
@@ -137,6 +138,9 @@ func (e *Expr) AppendIdentity(key []byte) []byte {
 	}
 	if e.ByBytes {
 		key = value.AppendBinary(key, value.Null)
+	}
+	if e.Dotted && e.IsConst() {
+		key = value.AppendBinary(key, value.Int(0))
 	}
 	if e.Lenient {
 		key = value.AppendBinary(key, value.Bool(false))

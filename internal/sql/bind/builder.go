@@ -38,9 +38,7 @@ type builder struct {
 	// typedByValue is set once a constant has got its type from its value, as CASE WHEN now() > x THEN 1 ELSE 'a' END does.
 	typedByValue bool
 
-	paths map[*sql.Expr]fieldPath // where the JSON that is read from fields lies
-	// event is the call of EventFunction, if the statement has one.
-	event   *sql.Expr
+	paths   map[*sql.Expr]fieldPath // where the JSON that is read from fields lies
 	items   map[*sql.Expr]*sql.Expr // what each array_agg collects
 	objects map[string]bool         // the fields that are read as JSON
 
@@ -133,6 +131,7 @@ func (b *builder) intern(e sql.Expr) *sql.Expr {
 	if !b.floating && (e.Declared.MayBeNumeric() || e.Declared.Element().MayBeNumeric()) {
 		e.Declared.Scale = sql.ScaleOfValue
 	}
+	e.Dotted = givesDotted(&e)
 	key := e.AppendIdentity(b.key[:0])
 	for _, arg := range e.Args {
 		key = binary.AppendUvarint(key, uint64(arg.ID))
@@ -245,7 +244,7 @@ func (b *builder) folded(e *sql.Expr, v value.Value) *sql.Expr {
 	made := b.null(e.Type)
 	if !v.IsNull() {
 		b.typedByValue = b.typedByValue || e.Type == tAny
-		made = b.constant(v)
+		made = b.intern(sql.Expr{Op: sql.OpConst, Type: v.Type(), Value: v, Dotted: givesDotted(e)})
 	}
 	if e.Declared.Kind == sql.Undeclared {
 		return made

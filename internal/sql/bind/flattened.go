@@ -140,10 +140,7 @@ func (b *builder) unlessFlattened(p fieldPath, ifFlattened, general *sql.Expr) *
 
 // hasKey is the operator ?.
 func (b *builder) hasKey(e, key *sql.Expr) *sql.Expr {
-	general := b.call("json_has", functions.JSONHas, e, key)
-	if e == b.event && isText(key) {
-		return b.not(b.isNull(b.child(e, key)))
-	}
+	general := b.call("json_has", functions.JSONHas, b.regroupedForKey(e, key), key)
 	path, isInField := b.paths[e]
 	if !isInField || !isText(key) {
 		return general
@@ -155,26 +152,15 @@ func (b *builder) hasKey(e, key *sql.Expr) *sql.Expr {
 
 // contains is the operator @> for JSON.
 func (b *builder) contains(whole, part *sql.Expr) *sql.Expr {
-	general := b.call("json_contains", functions.JSONContains, whole, part)
-	if whole == b.event && isText(part) && jsontext.KindOf(part.Value.Str()) == jsontext.Object {
-		return b.eventContains(part.Value.Str())
+	if whole.Dotted || part.Dotted {
+		return b.call("dotted_contains", functions.DottedContains, whole, part)
 	}
+	general := b.call("json_contains", functions.JSONContains, whole, part)
 	path, isInField := b.paths[whole]
 	if !isInField || !isText(part) || jsontext.KindOf(part.Value.Str()) != jsontext.Object {
 		return general
 	}
 	return b.unlessFlattened(path, b.logic(sql.OpAnd, b.membersContain(nil, path, part.Value.Str())...), general)
-}
-
-// eventContains is @> for the event and a constant object.
-func (b *builder) eventContains(object string) *sql.Expr {
-	var tests []*sql.Expr
-	for key, wanted := range jsontext.Members(object) {
-		member := b.child(b.event, b.constant(value.String(key)))
-		test := b.call("json_member_contains", functions.JSONContainsNested, member, b.constant(value.String(wanted)))
-		tests = append(tests, b.coalesce(test, b.constant(value.Bool(false))))
-	}
-	return b.logic(sql.OpAnd, tests...)
 }
 
 // membersContain appends a test of the flattened object at a path for each leaf of a constant object.
@@ -189,25 +175,6 @@ func (b *builder) membersContain(tests []*sql.Expr, p fieldPath, object string) 
 	}
 	return tests
 }
-
-// EventFunction gives a dataset's event as JSON. Its argument is the event's time, which ties the call to that dataset's scan.
-const EventFunction = "to_jsonb_event"
-
-func init() {
-	define(EventFunction, 1, 1, takes(tTime), func(t *Binder, args []*sql.Expr) *sql.Expr {
-		t.refuseInDelete("a whole event")
-		if !args[0].IsTime() { // Package relational only asks for its type here. Layout refuses to run it.
-			return t.call(EventFunction, &sql.Function{Params: takes(tTime), Result: tString, Declares: sql.Always(sql.Declared{Kind: sql.JSONB}),
-				Eval: func(_, _, _ value.Value) value.Value { return value.Null }}, args[0])
-		}
-		withTime := t.buildObject([]*sql.Expr{t.constant(value.String(sql.TimeField)), args[0]})
-		others := t.builder.derived(sql.Derived{Kind: sql.DerivedEvent}, sql.JSONB)
-		t.event = t.DeclareAs(t.coalesce(t.call("json_concat", functions.JSONConcat, others, withTime), withTime), sql.JSONB)
-		return t.event
-	})
-}
-
-var errEventAboveScan = sql.Errorf("a whole event can be read only from the dataset itself: select to_jsonb(t) in a subquery over it")
 
 // derived returns the expression that reads d.
 func (b *builder) derived(d sql.Derived, kind sql.DeclaredKind) *sql.Expr {

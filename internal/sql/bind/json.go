@@ -68,20 +68,17 @@ func (b *builder) child(parent, key *sql.Expr) *sql.Expr {
 	if isInField && isText(key) && len(path.keys) < jsontext.MaxDepth {
 		return b.located(path.with(key.Value.Str()), parent.Declared.Kind)
 	}
-	if parent == b.event && isText(key) {
-		return b.call("event_child", functions.EventChild, parent, key)
-	}
 	if parent.Declared.Kind == sql.JSON && key.Type != tString {
 		parent = b.withCaveat(parent, functions.IndexedScalar, key)
 	}
-	return b.call("json_child", functions.JSONChild, parent, key)
+	return b.call("json_child", functions.JSONChild, b.regroupedForKey(parent, key), key)
 }
 
 // descendant is the operator #>.
 func (b *builder) descendant(parent, path *sql.Expr) *sql.Expr {
 	parent, path = b.asJSON(parent), b.path(path)
 	if !isText(path) {
-		return b.call("json_path", functions.JSONAlongPath, parent, path)
+		return b.alongPath(parent, path)
 	}
 	// Keys are followed one at a time, since they may be parts of a field's name.
 	steps := slices.Collect(jsontext.Elements(path.Value.Str()))
@@ -96,12 +93,16 @@ func (b *builder) descendant(parent, path *sql.Expr) *sql.Expr {
 	if len(steps) == 0 {
 		return parent
 	}
-	return b.call("json_path", functions.JSONAlongPath, parent, b.constant(value.String(jsontext.ArrayOf(steps))))
+	return b.alongPath(parent, b.constant(value.String(jsontext.ArrayOf(steps))))
+}
+
+func (b *builder) alongPath(parent, path *sql.Expr) *sql.Expr {
+	return b.call("json_path", functions.JSONAlongPath, b.regroupedForPath(parent, path), path)
 }
 
 // unquoted makes ->> of ->.
 func (b *builder) unquoted(e *sql.Expr) *sql.Expr {
-	return b.call("json_text", functions.JSONAsText, b.beforeWritingJSON(e, functions.RewrittenJSON))
+	return b.call(unquoteFunction, functions.JSONAsText, b.beforeWritingJSON(e, functions.RewrittenJSON))
 }
 
 func (b *builder) beforeWritingJSON(e *sql.Expr, difference *sql.Caveat) *sql.Expr {
@@ -163,13 +164,16 @@ func (b *builder) structuredOperator(symbol string, left, right *sql.Expr) *sql.
 		}
 	case "#-":
 		whole, path := b.asJSON(left), b.path(right)
-		return b.call("json_without_path", functions.JSONWithoutPath, b.withGap(whole, functions.UncheckedPath, path), path)
+		return b.call("json_without_path", functions.JSONWithoutPath, b.withGap(b.regroupedForPath(whole, path), functions.UncheckedPath, path), path)
 	case "-":
+		if left.IsJSON() && left.Dotted && right.Declared.Kind == sql.Array {
+			return b.call("dotted_without_keys", functions.DottedWithoutKeys, left, right)
+		}
 		if (left.IsJSON() || left.IsField()) && right.Declared.Kind == sql.Array {
 			return b.call("json_without_keys", functions.JSONWithoutKeys, b.asJSON(left), right)
 		}
 		if left.IsJSON() || !b.textual && left.IsField() && spellsOnlyKey(right) {
-			return b.call("json_without", functions.JSONWithout, b.asJSON(left), right)
+			return b.call("json_without", functions.JSONWithout, b.regroupedForKey(b.asJSON(left), right), right)
 		}
 	}
 	return nil
@@ -323,7 +327,7 @@ func init() {
 	})
 	define("jsonb_set", 3, 4, takes(tAny, tAny, tAny, tBool), func(t *Binder, args []*sql.Expr) *sql.Expr {
 		whole, path, part := t.asJSON(args[0]), t.path(args[1]), t.asJSON(args[2])
-		whole = t.withGap(whole, functions.UncheckedPath, path)
+		whole = t.withGap(t.regroupedForPath(whole, path), functions.UncheckedPath, path)
 		creating, replacing := t.call("json_set", functions.SettingJSON(true), whole, path, part), t.call("json_replace", functions.SettingJSON(false), whole, path, part)
 		if len(args) == 3 {
 			return creating

@@ -160,11 +160,14 @@ func isShortConst(e *sql.Expr) bool { return e.IsConst() && !sql.MayBeLong(e) }
 // AsWrittenFunction passes on a key whose forms are to stay apart, for a scan that groups only to send equal rows once.
 const AsWrittenFunction = "as_written"
 
-func init() {
+func init() { definePassing(AsWrittenFunction) }
+
+// definePassing defines a function that gives its argument, and says something by its name alone.
+func definePassing(name string) {
 	same := &sql.Function{Params: takes(tAny), Declares: functions.LikeArgument, Eval: func(v, _, _ value.Value) value.Value { return v }}
-	define(AsWrittenFunction, 1, 1, nil, func(t *Binder, args []*sql.Expr) *sql.Expr {
-		t.refuseInDelete(AsWrittenFunction)
-		return t.call(AsWrittenFunction, same, args[0])
+	define(name, 1, 1, nil, func(t *Binder, args []*sql.Expr) *sql.Expr {
+		t.refuseInDelete(name)
+		return t.call(name, same, args[0])
 	})
 }
 

@@ -41,7 +41,7 @@ func (c *RowCompiler) Slot(slot int, name string, like []*sql.Expr) *sql.Expr {
 		Weight: nodeWeight + len(name), Aggregated: true, IntegerCast: len(like) > 0, ClockSpan: len(like) > 0}
 	c.t.noteMixedTimes(like)
 	for _, from := range like {
-		e.Temporal, e.ByBytes = e.Temporal || from.Temporal, e.ByBytes || from.ByBytes
+		e.Temporal, e.ByBytes, e.Dotted = e.Temporal || from.Temporal, e.ByBytes || from.ByBytes, e.Dotted || from.Dotted
 		e.IntegerCast, e.ClockSpan = e.IntegerCast && from.IntegerCast, e.ClockSpan && isClockSpan(from)
 		e.Quotient = cmp.Or(e.Quotient, from.Quotient)
 	}

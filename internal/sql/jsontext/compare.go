@@ -65,15 +65,25 @@ func compareNumbers(a, b string) int {
 }
 
 // Contains is whole @> part, over canonical values. Its work is up to the product of their lengths.
-func Contains(whole, part string) bool {
+func Contains(whole, part string) bool { return lookup(Member).contains(whole, part) }
+
+// DottedContains is Contains by DottedMember.
+func DottedContains(whole, part string) bool { return lookup(DottedMember).contains(whole, part) }
+
+// ContainsNested is Contains for two members with the same key.
+func ContainsNested(whole, part string) bool { return lookup(Member).containsNested(whole, part) }
+
+// A lookup finds an object's member.
+type lookup func(object, key string) string
+
+func (find lookup) contains(whole, part string) bool {
 	if KindOf(whole) == Array && KindOf(part) < Array {
 		part = "[" + part + "]" // allowed only at the top
 	}
-	return ContainsNested(whole, part)
+	return find.containsNested(whole, part)
 }
 
-// ContainsNested is Contains for two members with the same key.
-func ContainsNested(whole, part string) bool {
+func (find lookup) containsNested(whole, part string) bool {
 	kind := KindOf(whole)
 	if kind != KindOf(part) {
 		return false
@@ -82,22 +92,22 @@ func ContainsNested(whole, part string) bool {
 		return compare(whole, part) == 0
 	}
 	for key, wanted := range Members(part) {
-		member := Member(whole, key)
-		if member == "" || !ContainsNested(member, wanted) {
+		member := find(whole, key)
+		if member == "" || !find.containsNested(member, wanted) {
 			return false
 		}
 	}
 	for wanted := range Elements(part) {
-		if !someElementContains(whole, wanted) {
+		if !find.someElementContains(whole, wanted) {
 			return false
 		}
 	}
 	return true
 }
 
-func someElementContains(array, part string) bool {
+func (find lookup) someElementContains(array, part string) bool {
 	for element := range Elements(array) {
-		if ContainsNested(element, part) {
+		if find.containsNested(element, part) {
 			return true
 		}
 	}

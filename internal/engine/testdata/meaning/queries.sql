@@ -619,3 +619,5 @@ SELECT array_position('{1,t,a}', x), array_append(j, '7'), count(*) FROM d WHERE
 SELECT try(x + 1), to_jsonb_event(time) IS NULL, count(*) FROM d WHERE odd GROUP BY 1, 2
 SELECT time_bucket('45 minutes', time, 'Europe/Paris'), max(to_timestamp(small * 0.001::float8)), count(*) FROM d GROUP BY 1
 SELECT array_replace(j, '1', '7'), count(*) FROM d WHERE odd GROUP BY 1
+SELECT dotted_json(jsonb_build_object('u.x', x, 'k', 1))->'u', dotted_json(jsonb_build_object('u', jsonb_build_object('x', x)))->>'u.x', count(*) FROM d WHERE odd GROUP BY 1, 2
+SELECT dotted_json(jsonb_build_object('u.x', x, 'u.y', 1)) #- '{u,y}', dotted_json(jsonb_build_object('u.x', x, 'k', 1)) - ARRAY['u'], dotted_json(jsonb_build_object('u.x', x)) @> '{"u": {}}', count(*) FROM d WHERE odd GROUP BY 1, 2, 3
