@@ -14,7 +14,7 @@ import (
 // What was sent under a key is remembered by a long hash, so that a repeat can be told from
 // other content. A sender chooses both requests, so a hash of n bits costs it only 2^(n/2) tries.
 //
-// A batch's is 224 bits of BLAKE3, for speed, and a call's SHA-256. Earlier builds took SHA-256 for batches too, and
+// A batch's is 224 bits of BLAKE3, for speed, of which receipts keep 128. A call's is SHA-256. Earlier builds took SHA-256 for batches too, and
 // before that kept only 64 bits: its start, or an XXH3. Those receipts have no Tail, and only such a
 // receipt is ever compared by 64 bits.
 
@@ -23,6 +23,24 @@ type Tail [sha256.Size - 8]byte
 
 // IsZero reports whether there is no tail.
 func (t Tail) IsZero() bool { return t == Tail{} }
+
+// Shortened returns what a receipt keeps of a batch's tail from cluster version 4 on. Of a BLAKE3 that is 128 bits
+// in all, as of a key, and its mark. The rest is zeros, which take no memory.
+func (t Tail) Shortened() Tail {
+	if t.isOfBLAKE3() {
+		clear(t[shortTailBytes : len(t)-len(blake3Mark)])
+	}
+	return t
+}
+
+const shortTailBytes = 8
+
+func (t Tail) isOfBLAKE3() bool { return string(t[len(t)-len(blake3Mark):]) == blake3Mark }
+
+// IsOf reports whether a batch's receipt is of content with this hash and tail, by this build's way of hashing.
+func (r Receipt) IsOf(hash uint64, tail Tail) bool {
+	return r.Content == hash && (r.Tail == tail || r.Tail == tail.Shortened())
+}
 
 // SelectionTail marks a batch whose Content is no hash, but says which of a request's events it has.
 var SelectionTail = Tail{0: 1}
@@ -39,7 +57,7 @@ func (r Receipt) MayBeOfEarlierBuild() bool {
 	if r.Tail == SelectionTail {
 		return r.Content>>32 != LenientSelectionTag && r.Content>>32 != WholeSelectionTag
 	}
-	return string(r.Tail[len(r.Tail)-len(blake3Mark):]) != blake3Mark
+	return !r.Tail.isOfBLAKE3()
 }
 
 // Content has the hashes of what was sent under a key. All are stored formats.
@@ -93,8 +111,7 @@ func HashBody(data []byte) (uint64, Tail) {
 
 // IsHashOf reports whether a receipt's hash and tail are those of a decompressed body, whichever build wrote them.
 func IsHashOf(data []byte, hash uint64, tail Tail) bool {
-	ourHash, ourTail := HashBody(data)
-	return hash == ourHash && tail == ourTail || ContentOf(data).Matches(hash, tail)
+	return Receipt{Content: hash, Tail: tail}.IsOf(HashBody(data)) || ContentOf(data).Matches(hash, tail)
 }
 
 // Matches reports whether a batch's receipt, with this hash and tail, is of c.

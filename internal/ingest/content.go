@@ -83,7 +83,7 @@ func (n *Node) answerIfRepeat(ctx context.Context, b *batch, refusal error) (Rec
 		return n.answerIfAllRepeats(ctx, b, refusal)
 	}
 	isSame := func() bool {
-		return b.Content == first.Content && b.Tail == first.Tail || b.earlier != nil && b.earlier.Matches(first.Content, first.Tail)
+		return first.IsOf(b.Content, b.Tail) || b.earlier != nil && b.earlier.Matches(first.Content, first.Tail)
 	}
 	if b.rows == 0 || !isSame() && b.mayHashAgain() { // It may have been refused before it was parsed.
 		b.dropBlock()

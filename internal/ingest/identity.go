@@ -78,7 +78,7 @@ func (n *Node) resolveClaims(ctx context.Context, b *batch) (Receipt, error) {
 		return Receipt{}, err
 	}
 	if known {
-		return b.answerBy(first, first.Content == b.Content && first.Tail == b.Tail)
+		return b.answerBy(first, first.IsOf(b.Content, b.Tail))
 	}
 	if err := n.findSavedEvents(ctx, b); err != nil {
 		return Receipt{}, err

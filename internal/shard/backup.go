@@ -37,12 +37,13 @@ func (m *Machine) abridged(maxBytes int) *Machine {
 	}
 	excess := max(short.listBytes()-maxBytes+perReceipt-1, 0) / perReceipt
 	for _, id := range slices.SortedFunc(maps.Keys(m.memories), func(a, b DatasetID) int {
-		return cmp.Or(cmp.Compare(len(m.memories[b].batches.All()), len(m.memories[a].batches.All())), a.compare(b))
+		return cmp.Or(cmp.Compare(m.memories[b].batches.Len(), m.memories[a].batches.Len()), a.compare(b))
 	}) {
 		mem := *short.memories[id]
-		count := min(excess, len(mem.batches.All()))
-		for _, r := range mem.batches.All()[:count] {
-			mem.keyless = max(mem.keyless, r.Kept)
+		count := min(excess, mem.batches.Len())
+		first, _ := mem.batches.Numbers()
+		for i := range uint64(count) {
+			mem.keyless = max(mem.keyless, mem.batches.At(first+i).Kept)
 		}
 		mem.batches = mem.batches.WithoutOldest(count)
 		short.memories[id], excess = &mem, excess-count

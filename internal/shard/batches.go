@@ -52,7 +52,7 @@ func (m *Machine) keyConflicts(mem *memory, r *Data) (out []Conflict) {
 		first, known := mem.batches.Find(b.Key)
 		conflict := Conflict{Batch: uint32(i)}
 		switch known := known && b.Keyed; {
-		case known && first.Content == b.Content && first.Tail == b.Tail:
+		case known && first.IsOf(b.Content, b.Tail):
 			conflict.Clash, conflict.Shard, conflict.Position = Duplicate, first.Shard, first.Position
 		case known:
 			conflict.Clash = Reused
@@ -81,6 +81,9 @@ func (m *Machine) addReceipts(record Record) {
 		mem.forgotten.firstMarked = c.Position
 	}
 	for _, b := range r.Batches {
+		if r.Finalized {
+			b.Tail = b.Tail.Shortened()
+		}
 		if b.Keyed {
 			mem.batches.Add(Receipt{Key: b.Key, Content: b.Content, Tail: b.Tail, Shard: c.shard, Position: c.Position, Kept: b.windowStart(c.Time)})
 		}

@@ -187,7 +187,7 @@ func TestAKeyFromTheFutureHoldsUpNoOthers(t *testing.T) {
 	h.now = h.now.Add(window + time.Hour)
 	h.add(home, Applied, &Release{})
 	keys := h.machines[home].memories[id].batches
-	if _, known := keys.Find(keyIn(2)); !known || len(keys.All()) != 2 {
+	if _, known := keys.Find(keyIn(2)); !known || keys.Len() != 2 {
 		t.Errorf("it remembers %+v", keys.All())
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"runtime"
 	"slices"
-	"sort"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -288,14 +287,13 @@ func (m *Machine) recount() {
 	var claims claimLoad
 	for id, mem := range m.memories {
 		claims.add(&mem.claims)
-		keys := mem.batches.All()
-		if window > 0 && len(keys) > 0 {
-			newest = max(newest, keys[len(keys)-1].Kept)
-			horizon := mem.stalled.or(&m.service).Horizon(now, window)
-			keys = keys[sort.Search(len(keys), func(i int) bool { return keys[i].Kept >= horizon }):]
+		keys := int64(mem.batches.Len())
+		if _, end := mem.batches.Numbers(); window > 0 && keys > 0 {
+			newest = max(newest, mem.batches.At(end-1).Kept)
+			keys = mem.batches.CountSince(mem.stalled.or(&m.service).Horizon(now, window))
 		}
-		count(id.Tenant, StockKeys, KeyBytes*int64(len(keys)))
-		count(id.Tenant, StockDeletes, KeyBytes/textCopies*int64(len(mem.deletes.All())))
+		count(id.Tenant, StockKeys, KeyBytes*keys)
+		count(id.Tenant, StockDeletes, KeyBytes/textCopies*int64(mem.deletes.Len()))
 	}
 	for id, d := range m.catalog.datasets {
 		var fieldBytes int64

@@ -38,7 +38,7 @@ func (m *Machine) recentCalls(through logtypes.Position) map[DatasetID]recentCal
 				calls.keys, positions = append(calls.keys, key), append(positions, e.Position)
 			}
 		}
-		for _, r := range cmp.Or(m.memories[id], &memory{}).deletes.All() {
+		for r := range cmp.Or(m.memories[id], &memory{}).deletes.All() {
 			if r.Position <= through {
 				calls.deletes, positions = append(calls.deletes, r), append(positions, r.Position)
 			}

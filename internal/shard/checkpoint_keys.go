@@ -59,11 +59,11 @@ func (q *AskRecentKeys) answer(m *Machine) {
 	}
 	// The quiet datasets come first, and leave the rest of their shares to the busy ones.
 	slices.SortStableFunc(ids, func(a, b DatasetID) int {
-		return cmp.Compare(len(memoryOf(a).batches.All()), len(memoryOf(b).batches.All()))
+		return cmp.Compare(memoryOf(a).batches.Len(), memoryOf(b).batches.Len())
 	})
 	all, capacity := map[DatasetID]recentKeys{}, MaxCheckpointKeys
 	for i, id := range ids {
-		keys := memoryOf(id).recentKeys(c.shard, q.Through, capacity/(len(ids)-i))
+		keys := memoryOf(id).recentKeys(c.shard, 0, q.Through, capacity/(len(ids)-i))
 		keys.calls, keys.after = calls[id], max(keys.after, calls[id].after)
 		all[id] = keys
 		capacity -= len(all[id].receipts)
@@ -73,19 +73,20 @@ func (q *AskRecentKeys) answer(m *Machine) {
 	q.Trailer = append(binary.LittleEndian.AppendUint32(body, uint32(len(body))), digest[:]...)
 }
 
-// recentKeys looks at every receipt, since handovers and restores leave them out of the order of positions.
-func (m *memory) recentKeys(saver logtypes.Shard, through logtypes.Position, most int) recentKeys {
+// recentKeys returns the latest receipts from a number on.
+func (m *memory) recentKeys(saver logtypes.Shard, from uint64, through logtypes.Position, most int) recentKeys {
 	keys := recentKeys{horizon: m.horizon}
-	for i := len(m.batches.All()) - 1; i >= 0; i-- {
-		switch r := &m.batches.All()[i]; {
-		case r.Shard != saver || r.Position > through:
-		case len(keys.receipts) < most:
-			keys.receipts = append(keys.receipts, *r)
-		default:
-			keys.after = max(keys.after, r.Position)
+	for n, r := range m.batches.SavedBy(saver, from) {
+		if len(keys.receipts) == most {
+			from = n + 1
+			break
+		}
+		if r.Position <= through {
+			keys.receipts = append(keys.receipts, r)
 		}
 	}
 	slices.Reverse(keys.receipts)
+	keys.after = m.batches.HighestBefore(saver, from, through)
 	return keys
 }
 

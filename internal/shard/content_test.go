@@ -78,7 +78,7 @@ func TestStoredHistoryOfWholeHashes(t *testing.T) {
 	h.add(home, Applied, &RuleRecord{Change: &rules.PutRule{Rule: rules.ID{Tenant: 7, Name: "r"}, Seen: h.last, Definition: "{}"}, Call: call("rule", "{}")})
 	h.add(home, Applied, &Mark{})
 	h.pinState("whole-hashes", home)
-	receipts := h.machines[home].memories[id].batches.All()
+	receipts := slices.Collect(h.machines[home].memories[id].batches.All())
 
 	q := AskRecentKeys{Through: h.last}
 	q.answer(h.machines[home])

@@ -130,7 +130,7 @@ func (m *Machine) delete(r *Delete) Verdict {
 	}
 	v := m.judgeCall(&r.Call, func() Verdict {
 		// Only the home shard may say no: the others must finish what it began.
-		if r.Origin == 0 && r.UnlessAfter != 0 && slices.ContainsFunc(mem.deletes.All(), func(other Receipt) bool { return other.Position > r.UnlessAfter }) {
+		if r.Origin == 0 && r.UnlessAfter != 0 && mem.deletes.Any(func(other Receipt) bool { return other.Position > r.UnlessAfter }) {
 			return void(Busy)
 		}
 		if mem.wasSalvaged(r) || needless {

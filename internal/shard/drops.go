@@ -46,7 +46,7 @@ func (s Settings) AfterDrop() Settings {
 // deleteSpan returns the most shards that any delete or drop which the home remembers went to. It is zero in other shards.
 func (m *Machine) deleteSpan(id DatasetID) (span uint32) {
 	if mem := m.memories[id]; mem != nil && m.catalog.isHome(id) {
-		for _, r := range mem.deletes.All() {
+		for r := range mem.deletes.All() {
 			span = max(span, uint32(r.Shard))
 		}
 	}

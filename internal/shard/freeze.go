@@ -52,7 +52,7 @@ func (e *AuditEntry) snapshotBytes() int {
 // listBytes estimates the size of the lists that Freeze does not copy.
 func (m *Machine) listBytes() (bytes int) {
 	for _, mem := range m.memories {
-		bytes += perReceipt*(len(mem.batches.All())+len(mem.deletes.All())) + perClaimed*int(mem.claims.weight())
+		bytes += perReceipt*(mem.batches.Len()+mem.deletes.Len()) + perClaimed*int(mem.claims.weight())
 	}
 	for _, d := range m.catalog.datasets {
 		bytes += perBlock * len(d.Blocks)

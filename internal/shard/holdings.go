@@ -2,7 +2,6 @@ package shard
 
 import (
 	"bytes"
-	"slices"
 
 	"github.com/lanternwatch/shardlog/internal/base/codec"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
@@ -147,7 +146,7 @@ func (q *AskReceipt) ask(c *codec.Codec) {
 func (q *AskReceipt) answer(m *Machine) {
 	q.Accepts = m.catalog.accepts(q.Dataset, m.catalog.lookup(q.Dataset), q.Key)
 	if mem := m.memories[q.Dataset]; mem != nil && q.AnyEarlier {
-		q.Known = slices.ContainsFunc(mem.batches.All(), Receipt.MayBeOfEarlierBuild)
+		q.Known = mem.batches.MayHaveEarlierBuilds()
 	} else if mem != nil {
 		q.Receipt, q.Known = mem.batches.Find(q.Key)
 	}

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -200,8 +201,11 @@ func TestReplicaWithOtherKeysIsNoticed(t *testing.T) {
 		"an extra key": func(_ *Machine, m *memory) { m.deletes.Add(Receipt{Key: keyIn(9)}) },
 		"a horizon":    func(_ *Machine, m *memory) { m.horizon++ },
 		"a receipt that changed in a snapshot": func(replica *Machine, m *memory) {
-			m.batches.All()[0].Position++
-			_ = replica.Restore(replica.Snapshot(nil))
+			snapshot, key := replica.Snapshot(nil), keyIn(0)
+			snapshot[bytes.LastIndex(snapshot, key[:])+len(key)] ^= 1 // its content
+			if err := replica.Restore(snapshot); err != nil {
+				t.Fatal(err)
+			}
 		},
 	} {
 		w, expect := scripted(t, newWorld(1))

@@ -33,7 +33,7 @@ func (q *AskDrops) answer(m *Machine) {
 	}
 	_, content := DeleteOfDrop(q.Dataset, 0).identity()
 	hash, tail := deleteContent(content, Meaning{}, false) // a caller's delete with that text has another
-	for _, r := range mem.deletes.All() {
+	for r := range mem.deletes.All() {
 		if r.Content == hash && r.Tail == tail {
 			q.Drops = append(q.Drops, r.Position)
 		}
@@ -115,7 +115,7 @@ func (q *AskRemovals) answer(m *Machine) {
 	isErased := func(at logtypes.Position) bool { return at > q.After && !hasText[at] }
 	q.MatchesAll = q.MatchesAll || q.Dropped
 	q.Erased = isErased(d.forgotten) ||
-		slices.ContainsFunc(mem.deletes.All(), func(r Receipt) bool { return isErased(r.Position) }) ||
+		mem.deletes.Any(func(r Receipt) bool { return isErased(r.Position) }) ||
 		// These leave no receipt: a replacement, and a drop that a recovery has finished.
 		d.Settings.Generation != 0 && d.forgotten > q.After && m.catalog.textDropped > q.After ||
 		d.Settings.LastDrop != 0 && (d.fieldsSince == 0 || d.fieldsSince > q.After)

@@ -220,7 +220,7 @@ func (q *AskConditions) answer(m *Machine) {
 	// Only receipts tell of the erased ones. The oldest may have been forgotten, and a salvage brings none.
 	accountedFor := false
 	var replay Receipt // the last that had a Before. Its further receipts follow it.
-	for _, r := range mem.deletes.All() {
+	for r := range mem.deletes.All() {
 		accountedFor = accountedFor || r.Position == d.forgotten
 		if mem.sparingOf(r).before != 0 {
 			replay = r

@@ -77,7 +77,7 @@ func (m *Machine) keysOfLostDeletes(id DatasetID, homeLosses []Loss) (keys []Key
 	if mem == nil || m.catalog.isHome(id) {
 		return nil
 	}
-	for _, r := range mem.deletes.All() {
+	for r := range mem.deletes.All() {
 		origin := logtypes.Position(r.Content)
 		byOrigin, _ := (&Delete{Origin: origin}).identity()
 		if r.Key != byOrigin && slices.ContainsFunc(homeLosses, func(l Loss) bool { return l.Took(Receipt{Shard: l.Shard, Position: origin}) }) {

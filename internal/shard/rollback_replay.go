@@ -121,7 +121,7 @@ func (m *Machine) isPast(q AskLater) (past, surely bool) {
 		isEqual[p.Position] = p.Where == q.Where
 	}
 	_, content := q.delete().identity()
-	for _, r := range mem.deletes.All() {
+	for r := range mem.deletes.All() {
 		if r.Position >= m.guard.Began || r.Kept < since {
 			continue
 		}

@@ -36,7 +36,7 @@ func (m *Machine) ReconcileSnapshot(r *Reconcile, sources *ReconcileSources, sta
 	}
 	// No copy of a delete is on its way, so the home's loss matters only if one from it is here.
 	m.reconciliation.addHomeLosses(without(r.HomeLosses, func(l Loss) bool {
-		return c.isHome(r.Dataset) || !slices.ContainsFunc(mem.deletes.All(), func(d Receipt) bool { return logtypes.Position(d.Content) > l.Kept })
+		return c.isHome(r.Dataset) || !mem.deletes.Any(func(d Receipt) bool { return logtypes.Position(d.Content) > l.Kept })
 	}))
 	m.recallLostDeletes(r, now)
 	r.apply(c)
@@ -44,7 +44,7 @@ func (m *Machine) ReconcileSnapshot(r *Reconcile, sources *ReconcileSources, sta
 	c.Changed = max(c.Changed, 1) // also in a shard that has had no record
 
 	latest := map[Key]Receipt{}
-	for _, receipt := range slices.Concat(mem.batches.All(), r.Receipts) {
+	for _, receipt := range append(slices.Collect(mem.batches.All()), r.Receipts...) {
 		isOwn := c.layout.Owner(r.Dataset, receipt.Key, r.Metadata.Route.To) == c.shard
 		if isOwn && !r.forgets(receipt) && receipt.Kept >= latest[receipt.Key].Kept {
 			latest[receipt.Key] = receipt

@@ -87,7 +87,7 @@ func (m *Machine) awaitsService() bool {
 }
 
 func (m *Machine) hasKeys(mem *memory) bool {
-	return len(mem.batches.All()) > 0 || mem.claims.weight() > 0 || len(mem.deletes.All()) > 0 && mem.deleteWindow > 0 || m.mayLackReceipt(mem, 0, m.catalog.KeyWindow)
+	return mem.batches.Len() > 0 || mem.claims.weight() > 0 || mem.deletes.Len() > 0 && mem.deleteWindow > 0 || m.mayLackReceipt(mem, 0, m.catalog.KeyWindow)
 }
 
 // AskService asks whether a shard needs heartbeats.

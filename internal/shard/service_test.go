@@ -49,13 +49,13 @@ func TestStoredHistoryOfServiceAndWitnessedTime(t *testing.T) {
 	machines[home] = h.machines[home]
 	h.last, h.now = RestoreCluster(machines, 1, window), h.now.Add(time.Hour)
 	send(KeyConflict, witnessed())
-	if len(machines[home].memories[id].batches.All()) != 1 {
+	if machines[home].memories[id].batches.Len() != 1 {
 		t.Error("the key went in a restore")
 	}
 	for range 5 {
 		beat()
 	}
-	if len(machines[home].memories[id].batches.All()) != 0 {
+	if machines[home].memories[id].batches.Len() != 0 {
 		t.Error("the key is left after a window of service")
 	}
 }

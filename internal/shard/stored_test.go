@@ -495,7 +495,7 @@ func TestStoredHistoryOfReceipts(t *testing.T) {
 	image, _ := h.machines[home].catalog.Encode()
 	stored := fixture.File(t, "receipts.checkpoint-with-keys", func() []byte { return slices.Concat(image, q.Trailer) })
 	catalog, _ := SplitCheckpoint(stored)
-	if keys := keysIn(stored)[id].receipts; !bytes.Equal(catalog, image) || !slices.Equal(keys, h.machines[home].memories[id].batches.All()) {
+	if keys := keysIn(stored)[id].receipts; !bytes.Equal(catalog, image) || !slices.Equal(keys, slices.Collect(h.machines[home].memories[id].batches.All())) {
 		t.Errorf("the stored checkpoint has a catalog of %d bytes, and the keys %+v", len(catalog), keys)
 	}
 

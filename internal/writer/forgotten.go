@@ -137,7 +137,7 @@ func (c *Client) lookForBatches(ctx context.Context, id shard.DatasetID, to logt
 		switch {
 		case failure != nil:
 			return nil, failure
-		case known && (first.Content != batch.Content || first.Tail != batch.Tail):
+		case known && !first.IsOf(batch.Content, batch.Tail):
 			conflict.Clash = shard.Reused
 		case known:
 			conflict.Shard, conflict.Position = first.Shard, first.Position

@@ -13,7 +13,16 @@ func ImmutableList[T any](c *Codec, p *[]T, each func(*Codec, *T)) {
 		return
 	}
 	items := *p
-	*c.deferred = append(*c.deferred, deferredList{len(c.out), func(c *Codec) { List(c, &items, each) }})
+	c.Immutable(func(c *Codec) { List(c, &items, each) })
+}
+
+// Immutable encodes a part that never changes. Freeze leaves it for later.
+func (c *Codec) Immutable(encode func(*Codec)) {
+	if c.deferred == nil {
+		encode(c)
+		return
+	}
+	*c.deferred = append(*c.deferred, deferredList{len(c.out), encode})
 }
 
 // Freeze encodes all but the immutable lists now, and returns a function that appends the whole
