@@ -11,9 +11,8 @@ const chunkReceipts = 256
 
 // A chunk holds neighbouring receipts in little memory. They mostly have the same shard and the same
 // end of their hashes, and close positions and times. So it keeps only the bytes in which they differ.
-// Nothing but its links ever changes.
+// It never changes.
 type chunk struct {
-	links [chunkReceipts]link
 	// rows has each receipt's key, and then its bytes at the offsets in varying.
 	rows    []byte
 	varying []uint8
@@ -33,8 +32,8 @@ type flatReceipt [tailAt + len(Tail{})]byte
 
 const positionAt, keptAt, shardAt, contentAt, tailAt = 0, 8, 16, 20, 28
 
-func newChunk(receipts []Receipt, links []link) *chunk {
-	c := &chunk{links: [chunkReceipts]link(links), lowest: receipts[0].Position, earliest: receipts[0].Kept}
+func newChunk(receipts []Receipt) *chunk {
+	c := &chunk{lowest: receipts[0].Position, earliest: receipts[0].Kept}
 	for _, r := range receipts {
 		c.lowest, c.highest, c.earliest = min(c.lowest, r.Position), max(c.highest, r.Position), min(c.earliest, r.Kept)
 		c.mixed = c.mixed || r.Shard != receipts[0].Shard
@@ -98,7 +97,7 @@ func (c *chunk) mayHave(saver logtypes.Shard, from logtypes.Position) bool {
 }
 
 // queue numbers receipts in the order that they came. It grows at its end and shrinks at its
-// start, and no receipt changes. So a copy is a snapshot, apart from the links.
+// start, and no receipt changes. So a copy is a snapshot.
 type queue struct {
 	// first numbers the oldest receipt. It only rises, so a number is a cursor that outlasts forgetting.
 	first uint64
@@ -108,8 +107,7 @@ type queue struct {
 	// dropped counts the chunks that the array of chunks still keeps alive, before its start.
 	dropped int
 	// newest follow the chunks, and are too few for one.
-	newest      []Receipt
-	newestLinks []link
+	newest []Receipt
 }
 
 // Len counts the receipts, also those that later ones have replaced.
@@ -135,19 +133,18 @@ func (q *queue) At(n uint64) Receipt {
 	return c.receipt(i)
 }
 
-func (q *queue) keyAndLink(n uint64) (Key, *link) {
+func (q *queue) keyAt(n uint64) Key {
 	c, i := q.locate(n)
 	if c == nil {
-		return q.newest[i].Key, &q.newestLinks[i]
+		return q.newest[i].Key
 	}
-	return c.key(i), &c.links[i]
+	return c.key(i)
 }
 
-func (q *queue) push(r Receipt, l link) {
-	q.newest, q.newestLinks = append(q.newest, r), append(q.newestLinks, l)
+func (q *queue) push(r Receipt) {
+	q.newest = append(q.newest, r)
 	if len(q.newest) == chunkReceipts {
-		q.chunks = append(q.chunks, newChunk(q.newest, q.newestLinks))
-		q.newest, q.newestLinks = nil, nil
+		q.chunks, q.newest = append(q.chunks, newChunk(q.newest)), nil
 	}
 }
 
@@ -159,6 +156,6 @@ func (q *queue) dropOldest(count int) {
 		q.chunks, q.dropped = append([]*chunk(nil), q.chunks...), 0
 	}
 	if len(q.chunks) == 0 {
-		q.newest, q.newestLinks, q.gone = q.newest[q.gone:], q.newestLinks[q.gone:], 0
+		q.newest, q.gone = q.newest[q.gone:], 0
 	}
 }

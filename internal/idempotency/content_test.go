@@ -42,3 +42,21 @@ func TestEarlierBuildsReceiptsAreTold(t *testing.T) {
 		}
 	}
 }
+
+func TestAShortenedReceiptTellsContentBy128Bits(t *testing.T) {
+	hash, tail := HashBody([]byte("a"))
+	short := Receipt{Content: hash, Tail: tail.Shortened()}
+	if !short.IsOf(hash, tail) || !IsHashOf([]byte("a"), hash, short.Tail) || short.MayBeOfEarlierBuild() {
+		t.Error("it does not know its own content")
+	}
+	for i := range shortTailBytes {
+		other := tail
+		other[i]++
+		if short.IsOf(hash, other) || short.IsOf(hash+1<<(8*i), tail) {
+			t.Errorf("it overlooks byte %d", i)
+		}
+	}
+	if whole := ContentOf([]byte("a")).Tail; whole.Shortened() != whole || SelectionTail.Shortened() != SelectionTail {
+		t.Error("something other than a BLAKE3 is shortened")
+	}
+}

@@ -12,8 +12,6 @@ import (
 type Table struct {
 	queue
 	index index
-	// keys counts the receipts that no later one has replaced.
-	keys int
 	// ofEarlierBuild counts those for which Receipt.MayBeOfEarlierBuild holds.
 	ofEarlierBuild int
 	// sum adds up the receipts' hashes as they come and go, since a digest could not afford to read
@@ -44,7 +42,9 @@ func (t *Table) MayHaveEarlierBuilds() bool { return t.ofEarlierBuild > 0 }
 
 // SavedBy yields, newest first, the receipts from a number on that a shard saved, and their numbers.
 func (t *Table) SavedBy(saver logtypes.Shard, from uint64) iter.Seq2[uint64, Receipt] {
-	return func(yield func(uint64, Receipt) bool) { t.backward(saver, from, t.end(), new(logtypes.Position), yield) }
+	return func(yield func(uint64, Receipt) bool) {
+		t.backward(saver, from, t.end(), new(logtypes.Position), yield)
+	}
 }
 
 // HighestBefore returns the highest position, up to through, of the receipts before a number that a shard saved.
@@ -78,8 +78,8 @@ func (t *Table) HasForgotten() bool { return t.first > 0 }
 
 // Find returns a key's latest receipt.
 func (t *Table) Find(key Key) (Receipt, bool) {
-	n, ok := t.latest(key)
-	if !ok {
+	n, _, slot := t.lookUp(key)
+	if slot == nil {
 		return Receipt{}, false
 	}
 	return t.At(n), true
@@ -88,21 +88,19 @@ func (t *Table) Find(key Key) (Receipt, bool) {
 // Add appends a receipt, which replaces any other of its key.
 func (t *Table) Add(r Receipt) {
 	t.fitIndex()
-	if _, known := t.latest(r.Key); !known {
-		t.keys++
-	}
+	t.unindex(r.Key)
+	t.index.insert(r.Key, t.end())
 	if r.MayBeOfEarlierBuild() {
 		t.ofEarlierBuild++
 	}
 	t.sum += r.hash(t.end())
-	t.push(r, t.index.enter(r.Key, t.end()))
+	t.push(r)
 }
 
 // current reports whether receipt n has not been replaced by a later one.
 func (t *Table) current(n uint64) bool {
-	key, _ := t.keyAndLink(n)
-	latest, ok := t.latest(key)
-	if !ok {
+	latest, _, slot := t.lookUp(t.keyAt(n))
+	if slot == nil { // a restart builds the index again
 		panic("idempotency: a table's index has lost a key")
 	}
 	return latest == n
@@ -111,7 +109,7 @@ func (t *Table) current(n uint64) bool {
 func (t *Table) pop() (r Receipt, current bool) {
 	r, current = t.At(t.first), t.current(t.first)
 	if current {
-		t.keys--
+		t.unindex(r.Key)
 	}
 	if r.MayBeOfEarlierBuild() {
 		t.ofEarlierBuild--
@@ -225,10 +223,10 @@ func (t *Table) WithOlder(older []Receipt) Table {
 // IsIndexed checks the invariants of the index, the counts and the sum. It reads every receipt.
 func (t *Table) IsIndexed() bool {
 	rebuilt := t.WithOlder(nil)
-	return rebuilt.sum == t.sum && rebuilt.keys == t.keys && rebuilt.ofEarlierBuild == t.ofEarlierBuild && !t.Any(func(r Receipt) bool {
-		n, ok := t.latest(r.Key)
-		wanted, _ := rebuilt.latest(r.Key)
-		return !ok || n != wanted
+	return rebuilt.sum == t.sum && rebuilt.index.used == t.index.used && rebuilt.ofEarlierBuild == t.ofEarlierBuild && !t.Any(func(r Receipt) bool {
+		n, _, slot := t.lookUp(r.Key)
+		wanted, _, _ := rebuilt.lookUp(r.Key)
+		return slot == nil || n != wanted
 	})
 }
 
@@ -256,6 +254,6 @@ func (t *Table) Code(c *codec.Codec) {
 // CodeSummary encodes a few numbers by which replicas can compare their tables.
 func (t *Table) CodeSummary(c *codec.Codec) {
 	codec.Number(c, &t.first)
-	codec.Number(c, new(uint64(t.keys)))
+	codec.Number(c, new(uint64(t.index.used)))
 	codec.Number(c, &t.sum)
 }

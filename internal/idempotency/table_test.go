@@ -19,13 +19,14 @@ func TestATableWithABrokenIndexIsNoticed(t *testing.T) {
 	var table Table
 	table.Add(Receipt{Key: Key{1}})
 	table.Add(Receipt{Key: Key{2}})
-	*table.index.bucket(Key{1}) = 2
-	table.newestLinks[1] = 0
+	sound := codec.Digest(table.CodeSummary)
+	table.unindex(Key{1})
+	if codec.Digest(table.CodeSummary) == sound || table.IsIndexed() {
+		t.Error("a lost key does not show")
+	}
+	table.index.insert(Key{1}, 1)
 	if r, ok := table.Find(Key{1}); ok {
 		t.Errorf("a key got another's receipt: %+v", r)
-	}
-	if table.IsIndexed() {
-		t.Error("a lost key does not show")
 	}
 	defer func() {
 		if recover() == nil {
@@ -60,7 +61,7 @@ func (p *plainTable) find(key Key) (Receipt, bool) {
 func TestATableIsAListOfReceipts(t *testing.T) {
 	for seed := range uint64(4) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		table, plain := tableFrom(seed<<31), plainTable{first: seed << 31}
+		table, plain := tableFrom(seed*(1<<31-500)), plainTable{first: seed * (1<<31 - 500)}
 		someKey := func() Key { return KeyOf(strconv.Itoa(random.IntN(3000))) }
 		var now logtypes.Time
 		for range 20 {
@@ -120,17 +121,6 @@ func TestATableIsAListOfReceipts(t *testing.T) {
 	}
 }
 
-func TestLinksDoNotOverflow(t *testing.T) {
-	table := tableFrom(math.MaxUint32 - 3)
-	table.index.buckets = make([]link, 2)
-	for i := range byte(6) {
-		table.Add(Receipt{Key: Key{i}})
-	}
-	if !table.IsIndexed() {
-		t.Error("keys were lost")
-	}
-}
-
 // fill adds receipts as a producer's would be: five to a record, and 20 a second.
 func fill(table *Table, count int) {
 	for range count {
@@ -160,8 +150,8 @@ func TestARememberedKeyTakes48Bytes(t *testing.T) {
 		table.Forget(table.At(end - count).Kept)
 	}
 	each := float64(live()-before) / float64(table.Len())
-	if t.Logf("%.1f bytes each", each); each > 48 {
-		t.Error("that is too much")
+	if each > 48 {
+		t.Errorf("each takes %.1f", each)
 	}
 }
 

@@ -2,7 +2,6 @@ package shard
 
 import (
 	"bytes"
-	"bytes"
 	"errors"
 	"fmt"
 	"slices"
