@@ -77,7 +77,7 @@ func (x *exchange) Unwrap() http.ResponseWriter { return x.ResponseWriter }
 func (x *exchange) WriteHeader(status int) {
 	if status >= http.StatusOK {
 		x.status = status
-		if hint := x.hint.Load(); hint != nil && status < http.StatusBadRequest {
+		if hint := x.hint.Load(); hint != nil && (status < http.StatusBadRequest || status == http.StatusTooManyRequests) {
 			x.Header().Set(affinity.Header, hint.String())
 		}
 		if x.conn.stalledAt() != nil {

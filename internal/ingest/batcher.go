@@ -31,24 +31,38 @@ const busySaves, busyBatches = 2, 3
 // and the log serve in order of arrival, so a flood must queue here instead.
 const maxSaves = 8
 
-var errPartitionBusy = apierr.New(apierr.OverLimit, "this partition has too many batches waiting to be saved: send it again shortly")
+// A partition that is saving overflowSaves full blocks fills them faster than one node can save them. Its batches would
+// fill blocks at any node, so they are no longer drawn to this one.
+const overflowSaves = maxSaves / 2
+
+// forgetStreamAfter is longer than a stream's senders are remembered.
+const forgetStreamAfter = sharedFor + time.Second
+
+var (
+	errPartitionBusy = apierr.New(apierr.OverLimit, "this partition has too many batches waiting to be saved: send it again shortly")
+	errOverflow      = apierr.New(apierr.OverLimit, "the gatherer has enough of this partition's batches")
+	errNotSaved      = errors.New("saving the block failed")
+)
 
 // batcher puts batches for one dataset and shard into shared blocks. The first
 // batch of a group saves it, in its own goroutine.
 type batcher struct {
-	maxWait time.Duration
-	save    func(logtypes.Shard, *group) (writer.Saved, error)
+	// tick is the time between ticks. If it is negative, each batch is a block.
+	tick time.Duration
+	save func(logtypes.Shard, *group) (writer.Saved, error)
 	// entered is told of each batch that gets into a group, under mu.
 	entered func(*batch)
 
-	mu      sync.Mutex
-	streams map[shard.DatasetID]*stream
+	mu         sync.Mutex
+	streams    map[shard.DatasetID]*stream
+	crowd      crowd
+	departures []*departure
+	delay      saveDelay
 }
 
 // stream is one dataset's batches at this node.
 type stream struct {
-	lingerProbe
-	unanswered int
+	senders
 	// busiest is the most that were unanswered at once, lately.
 	busiest    int
 	commit     *groupCommit // that is gathering
@@ -57,9 +71,9 @@ type stream struct {
 
 // partition is one shard's part of a stream.
 type partition struct {
-	open                  *group
-	saving, savingBatches int
-	lastArrival           time.Time
+	open                              *group
+	saving, savingBatches, savingFull int
+	lastArrival                       time.Time
 	// awaitsCommit is set while the open group waits for a group commit.
 	awaitsCommit bool
 	// slots is a semaphore of maxSaves.
@@ -68,11 +82,17 @@ type partition struct {
 
 // group is the batches of one block.
 type group struct {
-	batches []*batch
-	bytes   int
-	// lingers is set if it waits its full time, and not just for the partition.
-	lingers bool
-	commit  *groupCommit // if it left with one
+	stream    *stream
+	partition *partition
+	batches   []*batch
+	bytes     int
+	full      bool
+	// hold is the shortest of its batches'. With noHold it waits only for its partition, and for one tick at most.
+	hold  hold
+	ticks int // that have come
+	// due is when it was to leave, and convoy has the blocks that it left with, if any.
+	due    time.Time
+	convoy *convoy
 	// closed is closed when no more may join, and done once there is an outcome.
 	closed, done chan struct{}
 	// stepAside makes room for other groups of the partition, before this one waits for any of them.
@@ -82,8 +102,8 @@ type group struct {
 	err   error
 }
 
-func newBatcher(maxWait time.Duration, save func(logtypes.Shard, *group) (writer.Saved, error)) *batcher {
-	return &batcher{maxWait: maxWait, save: save, entered: func(*batch) {}, streams: map[shard.DatasetID]*stream{}}
+func newBatcher(tick time.Duration, save func(logtypes.Shard, *group) (writer.Saved, error)) *batcher {
+	return &batcher{tick: tick, save: save, entered: func(*batch) {}, streams: map[shard.DatasetID]*stream{}}
 }
 
 // join returns a group that has its outcome, and the batch's place in it. It
@@ -91,15 +111,16 @@ func newBatcher(maxWait time.Duration, save func(logtypes.Shard, *group) (writer
 func (j *batcher) join(to logtypes.Shard, b *batch, alone bool) (*group, int) {
 	j.mu.Lock()
 	s, p := j.partition(b.dataset, to)
-	if b.fromPeer && p.saving > maxSaves {
+	b.overflows = p.savingFull >= overflowSaves
+	if b.fromPeer && b.overflows {
 		j.mu.Unlock()
-		return &group{err: errPartitionBusy}, 0
+		return &group{err: errOverflow}, 0
 	}
-	g, place := j.enter(s, p, b, alone, time.Now())
+	g, place := j.enter(s, p, b, alone || j.tick < 0, time.Now())
 	j.entered(b)
 	j.mu.Unlock()
 	if place == 0 {
-		j.lead(to, s, p, g)
+		j.lead(to, g)
 	}
 	<-g.done
 	return g, place
@@ -111,33 +132,34 @@ func (j *batcher) partition(id shard.DatasetID, to logtypes.Shard) (*stream, *pa
 		s = &stream{partitions: map[logtypes.Shard]*partition{}}
 		j.streams[id] = s
 	}
-	if s.partitions[to] == nil {
-		s.partitions[to] = &partition{slots: make(chan struct{}, maxSaves)}
+	p := s.partitions[to]
+	if p == nil {
+		p = &partition{slots: make(chan struct{}, maxSaves)}
+		s.partitions[to] = p
 	}
-	return s, s.partitions[to]
+	return s, p
 }
 
 func (j *batcher) enter(s *stream, p *partition, b *batch, alone bool, now time.Time) (*group, int) {
-	lingers := s.arrive(now, s.unanswered > 0) && j.maxWait > 0
-	b.mayLinger = lingers
-	expectsMore := now.Sub(p.lastArrival) < 2*j.maxWait
-	s.unanswered++
-	s.busiest = max(s.busiest, s.unanswered)
-	if !lingers && j.maxWait > 0 {
+	until := s.arrive(now, sinceTick(now, j.tick), &j.crowd)
+	b.mayLinger = until == untilTick && j.tick > 0
+	s.busiest, p.lastArrival = max(s.busiest, s.unanswered), now
+	if until == noHold && j.tick > 0 {
 		j.joinCommit(s, p, now)
 	}
-	p.lastArrival = now
 	g := p.open
 	if g == nil || alone || !g.admits(b) {
-		g = &group{lingers: lingers, closed: make(chan struct{}), done: make(chan struct{})}
-		if p.open == nil && !alone && j.maxWait > 0 && (expectsMore || !lingers) {
+		g = &group{stream: s, partition: p, hold: until, closed: make(chan struct{}), done: make(chan struct{})}
+		if p.open == nil && !alone {
 			p.open = g
 		}
 	}
-	g.batches, g.bytes, g.lingers = append(g.batches, b), g.bytes+b.textBytes, g.lingers && lingers
-	full := g.bytes >= fullBytes || !g.lingers && g.bytes >= promptBytes || len(g.batches) >= fullBatches
-	if g != p.open || full || p.canSend() {
-		p.close(g)
+	g.batches, g.bytes, g.hold = append(g.batches, b), g.bytes+b.textBytes, min(g.hold, until)
+	g.full = g.bytes >= fullBytes || g.hold == noHold && g.bytes >= promptBytes || len(g.batches) >= fullBatches
+	if g != p.open || g.full || p.canSend() {
+		g.close(now)
+	} else if len(g.batches) == 1 {
+		j.board(g, until, now)
 	}
 	s.reviewCommit()
 	return g, len(g.batches) - 1
@@ -155,42 +177,41 @@ func (g *group) admits(b *batch) bool {
 }
 
 func (p *partition) canSend() bool {
-	return p.open != nil && !p.open.lingers && !p.awaitsCommit && p.saving < busySaves && p.savingBatches < busyBatches
+	return p.open != nil && p.open.hold == noHold && !p.awaitsCommit && p.saving < busySaves && p.savingBatches < busyBatches
 }
 
-func (p *partition) close(g *group) {
-	if p.open == g {
-		p.open = nil
+func (g *group) close(due time.Time) {
+	if g.partition.open == g {
+		g.partition.open = nil
 	}
-	p.saving, p.savingBatches = p.saving+1, p.savingBatches+len(g.batches)
+	g.due = due
+	g.countAsSaving(1)
 	close(g.closed)
 }
 
-func (j *batcher) lead(to logtypes.Shard, s *stream, p *partition, g *group) {
-	timer := time.NewTimer(max(j.maxWait, 0))
-	defer timer.Stop()
-	select {
-	case <-g.closed:
-	case <-timer.C:
-		j.mu.Lock()
-		if p.open == g {
-			p.close(g)
-		}
-		j.mu.Unlock()
+func (g *group) countAsSaving(times int) {
+	p := g.partition
+	p.saving, p.savingBatches = p.saving+times, p.savingBatches+times*len(g.batches)
+	if g.full {
+		p.savingFull += times
 	}
+}
+
+func (j *batcher) lead(to logtypes.Shard, g *group) {
+	<-g.closed
 	// Even a panic must release the others, and not as "nothing was saved".
-	g.err = errors.New("saving the block failed")
-	isSaving, hasSlot := true, false
+	g.err = errNotSaved
+	p, isSaving, hasSlot := g.partition, true, false
 	leave := func() {
 		if hasSlot {
 			<-p.slots
 		}
 		if isSaving {
-			p.saving, p.savingBatches = p.saving-1, p.savingBatches-len(g.batches)
+			g.countAsSaving(-1)
 		}
 		isSaving, hasSlot = false, false
 		if p.canSend() {
-			p.close(p.open)
+			p.open.close(time.Now())
 		}
 	}
 	g.stepAside = func() {
@@ -198,21 +219,36 @@ func (j *batcher) lead(to logtypes.Shard, s *stream, p *partition, g *group) {
 		defer j.mu.Unlock()
 		leave()
 	}
+	j.delay.begin(g.due)
 	defer func() {
+		now := time.Now()
+		j.delay.end(g.due, now)
 		j.mu.Lock()
 		defer j.mu.Unlock()
-		s.unanswered -= len(g.batches)
+		g.stream.answer(now, len(g.batches), &j.crowd)
 		leave()
-		s.reviewCommit()
+		g.stream.reviewCommit()
 		close(g.done)
 	}()
-	timer.Reset(g.batches[0].queueTimeout)
+	hasSlot = p.awaitSlot(g.batches[0].queueTimeout)
+	if hasSlot {
+		g.saved, g.err = j.save(to, g)
+	} else {
+		g.err = errPartitionBusy
+	}
+}
+
+func (p *partition) awaitSlot(timeout time.Duration) bool {
+	select {
+	case p.slots <- struct{}{}: // without the cost of a timer
+		return true
+	default:
+	}
 	select {
 	case p.slots <- struct{}{}:
-		hasSlot = true
-		g.saved, g.err = j.save(to, g)
-	case <-timer.C:
-		g.err = errPartitionBusy
+		return true
+	case <-time.After(timeout):
+		return false
 	}
 }
 
@@ -221,8 +257,8 @@ func (j *batcher) sweep(now time.Time) {
 	defer j.mu.Unlock()
 	maps.DeleteFunc(j.streams, func(_ shard.DatasetID, s *stream) bool {
 		maps.DeleteFunc(s.partitions, func(_ logtypes.Shard, p *partition) bool {
-			return p.open == nil && p.saving == 0 && now.Sub(p.lastArrival) > probeCycle
+			return p.open == nil && p.saving == 0 && now.Sub(p.lastArrival) > forgetStreamAfter
 		})
-		return len(s.partitions) == 0
+		return len(s.partitions) == 0 && s.unanswered == 0
 	})
 }

@@ -122,12 +122,14 @@ func (n *Node) parseAll(events *block.Builder, batches []*batch, work *workspace
 		}
 		before := events.Rows()
 		if err := n.parse(parser, events, b, work); err != nil {
+			b.setAside = len(batches) > 1
 			return err
 		}
 		b.rows = events.Rows() - before
 		marks.note(b, events)
 		if !b.charged {
 			if err := n.chargeRates(b); err != nil {
+				b.setAside = len(batches) > 1
 				return err
 			}
 			b.charged = true

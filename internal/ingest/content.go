@@ -49,18 +49,6 @@ func (n *Node) neededNoBlock(ctx context.Context, b *batch, failure error) bool 
 	return n.hasReceipt(ctx, b.dataset, b.Key)
 }
 
-// answerIfDropped returns no receipt unless the batch is a repeat, and its dataset has been dropped since. To make
-// that again takes the tenant's other shards. While one is down, the key would age and no retry could get through.
-func (n *Node) answerIfDropped(ctx context.Context, b *batch) (Receipt, error) {
-	if !b.Keyed || b.lost != nil {
-		return Receipt{}, nil
-	}
-	if dropped, err := n.datasets.IsDropped(ctx, b.dataset); !dropped || !n.hasReceipt(ctx, b.dataset, b.Key) {
-		return Receipt{}, err
-	}
-	return n.answerIfRepeat(ctx, b, nil)
-}
-
 // hasReceipt is false if the log does not say so soon.
 func (n *Node) hasReceipt(ctx context.Context, id shard.DatasetID, key shard.Key) bool {
 	ctx, cancel := context.WithTimeout(ctx, receiptTimeout)

@@ -8,12 +8,13 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/client/affinity"
-	"github.com/lanternwatch/shardlog/internal/admit"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/base/wire"
 	"github.com/lanternwatch/shardlog/internal/event"
 	"github.com/lanternwatch/shardlog/internal/idempotency"
+	"github.com/lanternwatch/shardlog/internal/ingest/memory"
 	"github.com/lanternwatch/shardlog/internal/place"
 	"github.com/lanternwatch/shardlog/internal/rpc"
 	"github.com/lanternwatch/shardlog/internal/shard"
@@ -22,6 +23,9 @@ import (
 // A partition's small batches reach all ingest nodes, too thinly spread to share
 // blocks. So each is passed to the node that gathers for its shard. That choice
 // only saves work: the log judges a batch the same from whichever node it comes.
+//
+// A batch that misses its gatherer costs several times as much. So a busy cluster never changes a route:
+// a gatherer is left only if it is dead, or far slower than the node that leaves it.
 
 const (
 	methodForward = "ingest.forward.1"
@@ -34,6 +38,8 @@ const (
 	slowForward         = 300 * time.Millisecond
 	slowForwardsToEject = 3
 	// One that fails a batch, or holds one for stuckForward, is passed over for shunFor.
+	// Neither counts unless the node's own blocks take under one part in slowerBy of that time.
+	slowerBy              = 2
 	stuckForward, shunFor = 5 * time.Second, 30 * time.Second
 	// GathererTimeout is the DeadAfter for Config.PatientPeers. It is what a proxy allows a silent ingest node.
 	GathererTimeout = 8 * time.Second
@@ -43,6 +49,8 @@ const (
 	codeDeclined = rpc.CodeUser
 	// codeCordoned means the same, and that it wants no more batches.
 	codeCordoned = rpc.CodeUser + 1
+	// codeShed means the same as codeDeclined, and that the sender is to be told so. It needs cluster version 4.
+	codeShed = rpc.CodeUser + 2
 )
 
 // SetMembers names all the ingest nodes.
@@ -65,7 +73,7 @@ func (n *Node) SetOverrides(o place.Overrides) {
 // node's failure by sending it again.
 func (n *Node) gatherer(to logtypes.Shard, b *batch) (addr string, ok bool) {
 	b.gatherer = ""
-	if n.cfg.Peers == nil || n.cfg.Linger < 0 || b.forwarded || !b.Keyed && b.Source == nil || b.own != nil || len(b.sent.data) > maxForwardBytes {
+	if n.cfg.Peers == nil || n.cfg.Linger < 0 || b.forwarded || b.homeOnly || !b.Keyed && b.Source == nil || !b.isSmall() {
 		return "", false
 	}
 	for _, m := range n.gatherers.Load().Rank(to) {
@@ -80,6 +88,9 @@ func (n *Node) gatherer(to logtypes.Shard, b *batch) (addr string, ok bool) {
 	}
 	return "", false
 }
+
+// isSmall reports whether a batch costs less than a block of its own would.
+func (b *batch) isSmall() bool { return len(b.sent.data) <= maxForwardBytes && b.textBytes < fullBytes }
 
 // countsOnceForGood reports whether a second try of b is void however late it comes.
 func (b *batch) countsOnceForGood() bool { return b.KeyTime != 0 || b.Source != nil }
@@ -113,23 +124,46 @@ func (n *Node) isShunned(addr string) bool {
 	return ok && time.Now().Before(until.(time.Time))
 }
 
-// forward has the gatherer save a batch, and saves it here if that one does not.
-// So every refusal is this node's own.
+// isQuickerThan reports whether a gatherer that has taken so long, beyond the tick, is to blame for that.
+func (n *Node) isQuickerThan(took time.Duration) bool {
+	return slowerBy*n.batcher.delay.current(time.Now()) < took
+}
+
+// watchGatherer times a call. A call counts as slow or stuck as soon as it is, so that a gatherer which answers nothing is noticed too.
+func (n *Node) watchGatherer(addr string) (end func(saved bool)) {
+	slow := time.AfterFunc(n.cfg.Linger+slowForward, func() {
+		if n.isQuickerThan(slowForward) && n.slowGatherers.Slow(addr) {
+			n.metrics.ejections.Inc()
+		}
+	})
+	stuck := time.AfterFunc(n.cfg.Linger+stuckForward, func() {
+		if n.isQuickerThan(stuckForward / slowerBy) {
+			n.shun(addr)
+		}
+	})
+	return func(saved bool) {
+		stuck.Stop()
+		if slow.Stop() && saved {
+			n.slowGatherers.Quick(addr)
+		}
+	}
+}
+
+// forward has the gatherer save a batch, and saves it here if that one can't.
+// So every refusal is this node's own, unless it is for the gatherer's load.
 func (n *Node) forward(ctx context.Context, addr string, b *batch) (Receipt, error) {
 	b.forwarded = true
 	peers := n.peersFor(b)
 	if peers != n.cfg.Peers && !n.isAwake(ctx, addr) {
-		return n.save(ctx, b)
+		return n.saveInstead(ctx, b)
 	}
-	end := n.slowGatherers.Watch(addr, n.cfg.Linger+slowForward, n.metrics.ejections.Inc)
-	began, stuck := time.Now(), time.AfterFunc(n.cfg.Linger+stuckForward, func() { n.shun(addr) })
+	began, end := time.Now(), n.watchGatherer(addr)
 	method, head := methodForward, []byte(nil)
 	if !b.identity.isZero() || b.keyIsHash && n.datasets.WritesMarks() {
 		method, head = methodForwardIdentified, wire.AppendBytes(wire.AppendString(nil, b.identity.Field), b.identity.IDs)
 		head = append(head, b.identity.Scope[:]...)
 	}
 	reply, err := peers.Call(ctx, addr, method, b.appendHead(head), b.sent.data)
-	stuck.Stop()
 	end(err == nil)
 	if err == nil {
 		n.heard.Store(addr, time.Now())
@@ -145,23 +179,33 @@ func (n *Node) forward(ctx context.Context, addr string, b *batch) (Receipt, err
 	// The call may still be reading the body, so that must not go back to its pool.
 	b.sent.data = append(make([]byte, 0, cap(b.sent.data)), b.sent.data...)
 	code := rpc.CodeOf(err)
+	if code == codeShed {
+		return Receipt{}, errGathererBusy
+	}
 	if code == codeCordoned {
 		n.shun(addr)
 	}
 	if errors.Is(err, rpc.ErrNotSent) || code == codeDeclined || code == codeCordoned {
-		return n.save(ctx, b)
+		return n.saveInstead(ctx, b)
 	}
-	if ctx.Err() == nil || time.Since(began) > n.cfg.Linger+slowForward { // a sender that hangs up at once proves nothing
+	// A sender that hangs up at once proves nothing.
+	if took := time.Since(began) - n.cfg.Linger; (ctx.Err() == nil || took > slowForward) && n.isQuickerThan(max(took, stuckForward/slowerBy)) {
 		n.shun(addr)
 	}
 	// The gatherer may yet wake and save it, after any length of time.
 	if b.countsOnceForGood() {
 		// A duplicate may be of the gatherer's copy, and then no earlier try saved it.
-		if receipt, err := n.save(ctx, b); err == nil && !receipt.Duplicate {
+		if receipt, err := n.saveInstead(ctx, b); err == nil && !receipt.Duplicate {
 			return receipt, nil
 		}
 	}
 	return Receipt{}, apierr.New(apierr.Unavailable, "the batch may or may not be saved, so send it again under its key: %v", err)
+}
+
+// saveInstead is for a batch that its gatherer has not taken.
+func (n *Node) saveInstead(ctx context.Context, b *batch) (Receipt, error) {
+	b.gatherer = ""
+	return n.saveHere(ctx, b)
 }
 
 func (b *batch) appendHead(dst []byte) []byte {
@@ -228,6 +272,9 @@ func (n *Node) serveForward(ctx context.Context, r *wire.Reader, identity *Event
 		return rpc.Reply{}, err
 	}
 	receipt, err := n.gather(ctx, b, sent)
+	if isShed(err) && err != memory.ErrExhausted && n.datasets.ClusterVersion() >= version.V4 {
+		return rpc.Reply{}, rpc.Errorf(codeShed, "the gatherer is overloaded")
+	}
 	if err != nil {
 		switch f := apierr.From(err); f.Code {
 		case apierr.OverLimit, apierr.BadEvent, apierr.BadRequest, apierr.TooLarge, apierr.KeyReused, apierr.KeyExpired, apierr.EpochRequired, apierr.QuotaExceeded, apierr.OffsetMismatch:
@@ -243,11 +290,12 @@ func (n *Node) serveForward(ctx context.Context, r *wire.Reader, identity *Event
 	return rpc.Reply{Parts: [][]byte{reply}}, nil
 }
 
-// gather declines at once when it has a queue, so that a flood spreads over all nodes.
+// gather saves a batch that another node has passed on.
 func (n *Node) gather(ctx context.Context, b *batch, sent []byte) (Receipt, error) {
-	if n.processors.Backlogged(admit.Tenant(b.tenant.ID)) {
-		return Receipt{}, errNoProcessor
+	if !n.overload.enter(b.tenant.ID) {
+		return Receipt{}, errTooMany
 	}
+	defer n.overload.leave(b.tenant.ID)
 	if err := n.checkRates(b.tenant); err != nil && !b.prepaid {
 		return Receipt{}, err
 	}

@@ -1,11 +1,8 @@
 package ingest
 
-import (
-	"sync/atomic"
-	"time"
-)
+import "time"
 
-// Group commit, for senders that wait for each receipt. Their batches cannot linger, which
+// Group commit, for senders that wait for each receipt. Their batches cannot wait for the tick, which
 // would slow them by the whole wait. But a few such senders, left to drift apart, make the
 // blob and log nodes sync for each batch. So a dataset's batches wait until as many have
 // come as were last in progress at once, and are then saved together. Their receipts come
@@ -27,11 +24,9 @@ type groupCommit struct {
 	deadline          time.Time
 	partitions        []*partition
 	timer             *time.Timer
-	// unbuilt counts its blocks that are not encoded yet.
-	unbuilt atomic.Int32
 }
 
-// joinCommit counts a batch that may not linger. It begins a group commit if there are senders enough.
+// joinCommit counts a batch that is not held. It begins a group commit if there are senders enough.
 func (j *batcher) joinCommit(s *stream, p *partition, now time.Time) {
 	if s.commit == nil {
 		expected := s.busiest
@@ -73,25 +68,13 @@ func (s *stream) startCommit() {
 	c := s.commit
 	c.timer.Stop()
 	s.commit = nil
-	var ready []*partition
+	now, together := time.Now(), &convoy{patience: maxCommitWait / 2}
+	var ready []*group
 	for _, p := range c.partitions {
 		p.awaitsCommit = false
 		if p.canSend() {
-			p.open.commit = c
-			ready = append(ready, p)
+			ready = append(ready, p.open)
 		}
 	}
-	c.unbuilt.Store(int32(len(ready)))
-	for _, p := range ready {
-		p.close(p.open)
-	}
-}
-
-// leaveBy is called when one of its blocks is encoded, and says how long that may wait for
-// the others. The last does not wait, and the blob client sends them all at once.
-func (c *groupCommit) leaveBy(now time.Time) time.Time {
-	if c.unbuilt.Add(-1) > 0 {
-		return now.Add(maxCommitWait / 2)
-	}
-	return now
+	together.depart(ready, now)
 }

@@ -63,8 +63,11 @@ type batch struct {
 	forwarded, fromPeer bool
 	// gatherer names the node that gathers such batches, unless there is none or it has not taken this one.
 	gatherer string
-	// mayLinger is the lingerProbe's verdict on it.
-	mayLinger bool
+	// mayLinger is set if it was to wait for the tick, and overflows if its partition had too many full blocks here.
+	mayLinger, overflows bool
+
+	// setAside is set if a shared block could not be built for its sake. It goes again alone, and learns why.
+	setAside bool
 
 	// rows and Content are known once it has been parsed, and charged is set once
 	// the rows have counted against the tenant's rate.
@@ -196,9 +199,11 @@ func (n *Node) ingest(ctx context.Context, t Tenant, r Request) (Receipt, error)
 	outcome := limit.Failed
 	defer func() { ticket.Leave(outcome) }()
 	receipt, err := n.admit(ctx, b)
+	if err == nil || isShed(err) {
+		n.advise(ctx, b, r.Key)
+	}
 	if err == nil {
 		outcome = limit.Served
-		n.advise(ctx, b, r.Key)
 	} else if time.Since(b.received) >= n.cfg.SaveTimeout {
 		outcome = limit.TimedOut
 	}
@@ -228,19 +233,33 @@ func (n *Node) admit(ctx context.Context, b *batch) (receipt Receipt, err error)
 	return receipt, err
 }
 
-// save routes a batch to its shard and saves it there. It retries only when it is
-// certain that nothing was saved, so a batch without a key is never saved twice.
+// save has a batch saved, by its gatherer or else here.
 func (n *Node) save(ctx context.Context, b *batch) (Receipt, error) {
-	// Routing adds a new dataset to the tenant's directory, which a malformed batch must
-	// not do, so it is parsed first. A large batch gets a block of its own in any case.
-	if (b.textBytes >= fullBytes || !n.datasets.Knows(b.dataset)) && !b.hasNoEvents() {
+	likely := n.datasets.GuessShard(b.dataset, b.Key)
+	addr, ok := n.gatherer(likely, b)
+	if !ok {
+		return n.saveHere(ctx, b)
+	}
+	ctx, cancel := context.WithTimeout(ctx, n.cfg.SaveTimeout)
+	defer cancel()
+	receipt, err := n.forward(ctx, addr, b)
+	if err == nil && receipt.Shard != likely {
+		n.datasets.CorrectGuess(b.dataset)
+	}
+	return receipt, err
+}
+
+// saveHere routes a batch to its shard and saves it there. It retries only when it is
+// certain that nothing was saved, so a batch without a key is never saved twice.
+func (n *Node) saveHere(ctx context.Context, b *batch) (Receipt, error) {
+	if b.textBytes >= fullBytes && !b.hasNoEvents() { // It gets a block of its own in any case.
 		if _, err := n.build(ctx, []*batch{b}); err != nil {
 			return Receipt{}, err
 		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, n.cfg.SaveTimeout)
 	defer cancel()
-	if first, err := n.answerIfDropped(ctx, b); err != nil || first.Position != 0 {
+	if first, err := n.checkIfNew(ctx, b); err != nil || first.Position != 0 {
 		return first, err
 	}
 	for try := range maxRoutings {
@@ -251,12 +270,13 @@ func (n *Node) save(ctx context.Context, b *batch) (Receipt, error) {
 		if b.homeOnly && to != n.datasets.Layout.Home(b.dataset) {
 			break
 		}
-		if addr, ok := n.gatherer(to, b); ok && try == 0 && !b.homeOnly {
-			return n.forward(ctx, addr, b)
-		}
 		// Going alone the second time, a batch cannot be held up by others' repeats
 		// and mistakes again and again.
 		g, place := n.join(ctx, to, b, try > 0 || b.own != nil)
+		if b.setAside {
+			b.setAside = false
+			continue
+		}
 		if slices.Contains(g.saved.Conflicts, shard.Conflict{Batch: uint32(place), Clash: shard.Claimed}) {
 			if receipt, err := n.resolveClaims(ctx, b); err != nil || receipt.Position != 0 {
 				return receipt, err
@@ -277,6 +297,26 @@ func (n *Node) save(ctx context.Context, b *batch) (Receipt, error) {
 		}
 	}
 	return Receipt{}, apierr.New(apierr.Unavailable, "the dataset's partitions keep changing, or other requests with the same events keep coming: send the batch again")
+}
+
+// checkIfNew is for a batch that may create its dataset, which a malformed one must not do. So that is parsed first.
+// It returns a receipt only for the repeat of a batch whose dataset has been dropped since.
+func (n *Node) checkIfNew(ctx context.Context, b *batch) (Receipt, error) {
+	found, err := n.datasets.Find(ctx, b.dataset)
+	if err != nil || found == writer.Exists || b.hasNoEvents() {
+		return Receipt{}, err
+	}
+	if _, err := n.build(ctx, []*batch{b}); err != nil {
+		return Receipt{}, err
+	}
+	// To make the dataset again takes the tenant's other shards. While one is down, the key would age and no retry could get through.
+	if found == writer.Dropped && b.Keyed && b.lost == nil && n.hasReceipt(ctx, b.dataset, b.Key) {
+		return n.answerIfRepeat(ctx, b, nil)
+	}
+	if b.mayHashAgain() && b.isSmall() { // It still has its body, and can share a block after all.
+		b.dropBlock()
+	}
+	return Receipt{}, nil
 }
 
 func (n *Node) join(ctx context.Context, to logtypes.Shard, b *batch, alone bool) (*group, int) {
@@ -301,21 +341,24 @@ func answerConflict(c shard.Conflict, b *batch) (Receipt, error) {
 	return Receipt{}, apierr.New(apierr.KeyExpired, "this key's time is outside the key window, so a repeat could not be told from a new batch")
 }
 
-// saveGroup runs on behalf of several senders, so none of them can cancel it. If some batches are repeats,
-// it tries again without those. So the position, or the error, is that of the batches without a conflict.
+// saveGroup runs on behalf of several senders, so none of them can cancel it. If some batches are repeats, or one
+// is set aside, it tries again without those. So the position, or the error, is that of the other batches.
 func (n *Node) saveGroup(to logtypes.Shard, g *group) (writer.Saved, error) {
 	var conflicts []shard.Conflict
 	for rest, tries := g, 1; ; tries++ {
 		saved, err := n.saveBlock(to, rest)
-		left := slices.Clone(rest.batches)
+		if saved.Position != 0 {
+			return writer.Saved{Position: saved.Position, Conflicts: conflicts}, err
+		}
+		left := slices.DeleteFunc(slices.Clone(rest.batches), func(b *batch) bool { return b.setAside })
 		for _, c := range saved.Conflicts {
 			b := rest.batches[c.Batch]
 			c.Batch = uint32(slices.Index(g.batches, b))
 			conflicts, left = append(conflicts, c), slices.DeleteFunc(left, func(other *batch) bool { return other == b })
 		}
 		hasSource := slices.ContainsFunc(g.batches, func(b *batch) bool { return b.Source != nil }) // which must find its turn again
-		if len(saved.Conflicts) == 0 || len(left) == 0 || hasSource || tries == maxGroupTries {
-			return writer.Saved{Position: saved.Position, Conflicts: conflicts}, err
+		if len(left) == len(rest.batches) || len(left) == 0 || hasSource || tries == maxGroupTries {
+			return writer.Saved{Conflicts: conflicts}, err
 		}
 		rest = &group{batches: left, stepAside: g.stepAside}
 	}
@@ -324,18 +367,20 @@ func (n *Node) saveGroup(to logtypes.Shard, g *group) (writer.Saved, error) {
 func (n *Node) saveBlock(to logtypes.Shard, g *group) (writer.Saved, error) {
 	id := g.batches[0].dataset
 	b, err := n.build(context.Background(), g.batches)
+	ctx := context.Background()
+	if g.convoy != nil {
+		ctx = blob.LeaveBy(ctx, g.convoy.leaveBy(time.Now()))
+	}
+	if g.hold != noHold {
+		ctx = log.InBurst(ctx)
+	}
 	if err != nil && len(g.batches) > 1 && err != errNoProcessor {
-		return writer.Saved{}, nil // each goes again alone, and learns whose fault it was
+		return writer.Saved{}, nil // They go again: see saveGroup.
 	} else if err != nil {
 		return writer.Saved{}, err
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), n.saveTimeout(b))
+	ctx, cancel := context.WithTimeout(ctx, n.saveTimeout(b))
 	defer cancel()
-	if g.lingers {
-		ctx = blob.LeaveBy(log.InBurst(ctx), departure(time.Now(), g.batches[0].received.Add(n.cfg.Linger)))
-	} else if g.commit != nil {
-		ctx = blob.LeaveBy(ctx, g.commit.leaveBy(time.Now()))
-	}
 	block := *b
 	block.HasRoom = !slices.ContainsFunc(g.batches, func(b *batch) bool { return !b.hasRoom })
 	block.BeforeAppend = func(ctx context.Context) error { return n.awaitPredecessors(ctx, to, g) }
@@ -351,6 +396,9 @@ func (n *Node) saveBlock(to logtypes.Shard, g *group) (writer.Saved, error) {
 	}
 	if saved.Position != 0 {
 		n.noteSaved(id, to, b)
+		if g.ticks > 0 && len(g.batches) > 1 {
+			n.metrics.ticked.Add(float64(len(g.batches)))
+		}
 	}
 	return saved, nil
 }

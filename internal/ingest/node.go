@@ -78,8 +78,7 @@ type Config struct {
 	// MaxBatches is about how many may be in progress, 5,000 by default. Keep it well
 	// below the server's connections, or none is left on which to refuse the rest.
 	MaxBatches int
-	// Linger is the longest that a batch waits for others to share its block,
-	// 150 ms by default. If it is negative, each batch is a block.
+	// Linger is the time between the ticks on which batches leave, 250 ms by default. If it is negative, each batch is a block.
 	Linger time.Duration
 	// SaveTimeout is how long the blob service and the log may take over a small
 	// block before its senders are told to try again, 15 s by default.
@@ -227,7 +226,7 @@ func New(cfg Config, logger *slog.Logger, reg prometheus.Registerer) *Node {
 	cfg.MemoryBytes = cmp.Or(cfg.MemoryBytes, 1<<30)
 	cfg.Processors = cmp.Or(cfg.Processors, runtime.GOMAXPROCS(0))
 	cfg.MaxBatches = cmp.Or(cfg.MaxBatches, 5000)
-	cfg.Linger = cmp.Or(cfg.Linger, 150*time.Millisecond)
+	cfg.Linger = cmp.Or(cfg.Linger, defaultTick)
 	cfg.SaveTimeout = cmp.Or(cfg.SaveTimeout, 15*time.Second)
 	if cfg.Now == nil {
 		cfg.Now = time.Now
@@ -286,7 +285,7 @@ func newBudget(cfg Config) *memory.Budget {
 	})
 }
 
-// Run forgets idle tenants and datasets, cuts off stalled senders and keeps lingerProbe
+// Run forgets idle tenants and datasets, cuts off stalled senders and keeps pace
 // with compaction, until ctx ends. Calls in progress are left to finish.
 func (n *Node) Run(ctx context.Context) error {
 	const period = time.Second

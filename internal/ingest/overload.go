@@ -29,9 +29,12 @@ var errTooMany = apierr.New(apierr.OverLimit, "the node has too many of this ten
 
 var errCongested = apierr.New(apierr.OverLimit, "the cluster is saving this tenant's batches too slowly to take another in time: send it again shortly")
 
+var errGathererBusy = apierr.New(apierr.OverLimit, "the node that gathers this partition's batches is overloaded: send this one again shortly")
+
 // isShed reports whether a batch was refused for the node's load.
 func isShed(err error) bool {
-	return err == errTooMany || err == memory.ErrExhausted || err == errNoProcessor || err == errPartitionBusy || err == errBlobsBusy || err == errCongested
+	return err == errTooMany || err == memory.ErrExhausted || err == errNoProcessor || err == errPartitionBusy || err == errBlobsBusy || err == errCongested ||
+		err == errGathererBusy
 }
 
 // overload keeps track of the tenants that send more than the node can take from them.

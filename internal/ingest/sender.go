@@ -2,10 +2,10 @@ package ingest
 
 import (
 	"context"
+	"math/rand/v2"
 	"time"
 
 	"github.com/lanternwatch/shardlog/client/affinity"
-	"github.com/lanternwatch/shardlog/internal/admit"
 )
 
 // Sender is the connection that a batch came by. It is told how the next could be taken more cheaply.
@@ -24,17 +24,24 @@ func WithSender(ctx context.Context, s Sender) context.Context {
 	return context.WithValue(ctx, senderKey{}, s)
 }
 
-// advise is for a batch that has been saved.
+// doubtEvery is about how many slow batches get their hint for each that does not.
+const doubtEvery = 8
+
+// advise is for a batch that has been saved or shed.
 func (n *Node) advise(ctx context.Context, b *batch, key string) {
 	s, ok := ctx.Value(senderKey{}).(Sender)
 	if !ok {
 		return
 	}
 	s.NoteLinger(b.mayLinger)
-	// Without a hint, the sender goes back to spreading its batches, and forwarding finds out who can take them.
-	if b.gatherer == "" || len(*n.peers.Load()) == 0 || time.Since(b.received) > n.cfg.Linger+slowForward ||
-		b.gatherer == n.cfg.Name && (n.processors.Backlogged(admit.Tenant(b.tenant.ID)) || n.cfg.Cordoned != nil && n.cfg.Cordoned()) {
+	if b.gatherer == "" || len(*n.peers.Load()) == 0 || b.overflows || b.gatherer == n.cfg.Name && n.cfg.Cordoned != nil && n.cfg.Cordoned() {
 		return
+	}
+	// Only another node can tell a slow gatherer from a busy cluster. Without a hint, the sender's next batch may go through one.
+	if took := time.Since(b.received) - n.cfg.Linger; took > slowForward {
+		if isOwn := b.gatherer == n.cfg.Name; isOwn && rand.N(doubtEvery) == 0 || !isOwn && n.isQuickerThan(took) {
+			return
+		}
 	}
 	hint := affinity.Hint{To: b.gatherer, From: n.cfg.Name, Parts: 1}
 	if b.Keyed {

@@ -65,30 +65,6 @@ func TestHintsLeadEachKeyToItsGatherer(t *testing.T) {
 	}
 }
 
-func TestBatchesThatAreReadLateDoNotPassForWaitingSenders(t *testing.T) {
-	var p lingerProbe
-	began := time.Unix(1_800_000_000, 0)
-	for sent := time.Duration(0); sent < probeCycle-time.Second; sent += time.Millisecond {
-		read := sent
-		if sent > probeTime {
-			read = max(sent, probeTime+50*time.Millisecond)
-		}
-		if lingers := p.arrive(began.Add(read), true); lingers != (sent >= probeTime) {
-			t.Fatalf("after %v, lingering is %v", sent, lingers)
-		}
-	}
-}
-
-func TestANewStreamIsProbedAtOnce(t *testing.T) {
-	var p lingerProbe
-	began := time.Unix(1_800_000_003, 0)
-	for sent := time.Duration(0); sent < 5*time.Second; sent += 20 * time.Millisecond {
-		if lingers := p.arrive(began.Add(sent), true); lingers != (sent >= probeTime) {
-			t.Fatalf("after %v, lingering is %v", sent, lingers)
-		}
-	}
-}
-
 func TestARepeatDoesNotScatterItsGroup(t *testing.T) {
 	simtime.Test(t, func(t *testing.T) {
 		const batches = 3000

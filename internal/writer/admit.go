@@ -169,7 +169,7 @@ func (c *Client) admitFields(ctx context.Context, id shard.DatasetID, to logtype
 	}
 	err = adding.naming(c.admit(ctx, id.Tenant, adding), nil)
 	if adding.creates && err != nil && !IsRefusal(err) {
-		c.knowledge(id).route.Store(nil) // so that IsDropped reads the home for the next try
+		c.knowledge(id).route.Store(nil) // so that Find reads the home for the next try
 	}
 	adding.names = nil // which may be parts of a block's header
 	return adding, err

@@ -32,7 +32,7 @@ type knowledge struct {
 	helping sync.Map    // by giver
 	lifting atomic.Bool // a fence
 	stalls  sync.Map    // a sentStall by shard
-	// rechecking is set while recheckRoute waits for the home.
+	// rechecking is set while recheckRoute or CorrectGuess waits for the home.
 	rechecking atomic.Bool
 	// screen is nil unless a shard has lately asked for the epoch. screening is a lock that a caller can give up on.
 	screen    atomic.Pointer[screen]
@@ -77,21 +77,41 @@ func (c *Client) knowledge(id shard.DatasetID) *knowledge {
 	return k
 }
 
-// Knows reports whether Route has lately succeeded for a dataset, and so would
-// not be what first makes it known.
-func (c *Client) Knows(id shard.DatasetID) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	k := c.known[id]
-	return k != nil && k.route.Load() != nil
+// GuessShard returns the shard that Route is likely to give, and asks no log. Of a dataset that it knows nothing about, that is the home.
+func (c *Client) GuessShard(id shard.DatasetID, key shard.Key) logtypes.Shard {
+	return c.Layout.Owner(id, key, c.KnownWidth(id))
+}
+
+// CorrectGuess reads a dataset's route in the background, since GuessShard has been wrong.
+func (c *Client) CorrectGuess(id shard.DatasetID) {
+	k := c.knowledge(id)
+	if !k.rechecking.CompareAndSwap(false, true) {
+		return
+	}
+	go func() {
+		defer k.rechecking.Store(false)
+		ctx, cancel := context.WithTimeout(context.Background(), leastSilence)
+		defer cancel()
+		_, _ = c.find(ctx, id) // The next wrong guess tries again.
+	}()
 }
 
 // KnownWidth returns how many partitions Route has last taken a dataset to have, and otherwise one.
 func (c *Client) KnownWidth(id shard.DatasetID) shard.Width {
-	if r := c.knowledge(id).route.Load(); r != nil {
+	if r := c.knownRoute(id); r != nil {
 		return r.To
 	}
 	return 1
+}
+
+// knownRoute leaves no trace of a name that it does not know.
+func (c *Client) knownRoute(id shard.DatasetID) *seenRoute {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if k := c.known[id]; k != nil {
+		return k.route.Load()
+	}
+	return nil
 }
 
 // Age says whether a name has ever been a dataset's, and since when.
@@ -124,13 +144,37 @@ func (c *Client) Age(ctx context.Context, id shard.DatasetID) (Age, error) {
 
 func isUnborn(s shard.Metadata) bool { return !s.Exists && s.Settings.Version == 0 }
 
-// IsDropped reports whether a name has been a dataset's, and is none now. It reads the home unless Knows holds.
-func (c *Client) IsDropped(ctx context.Context, id shard.DatasetID) (bool, error) {
-	if c.Knows(id) {
-		return false, nil
+// Presence is what Find has found under a name.
+type Presence uint8
+
+const (
+	// Exists also stands for a dataset that Route has listed, and that is about to get its first block.
+	Exists Presence = iota + 1
+	// Dropped names have been a dataset's, and Unused ones never.
+	Dropped
+	Unused
+)
+
+// Find reads the home, unless the client has a route for the dataset. After Exists, Route will not be what creates it.
+func (c *Client) Find(ctx context.Context, id shard.DatasetID) (Presence, error) {
+	if c.knownRoute(id) != nil {
+		return Exists, nil
 	}
+	return c.find(ctx, id)
+}
+
+func (c *Client) find(ctx context.Context, id shard.DatasetID) (Presence, error) {
 	s, err := c.Metadata(ctx, id)
-	return err == nil && !s.Exists && !isUnborn(s), err
+	switch {
+	case err != nil:
+		return 0, err
+	case s.Exists:
+		c.knowledge(id).route.Store(&seenRoute{s.Route, time.Now()})
+		return Exists, nil
+	case isUnborn(s):
+		return Unused, nil
+	}
+	return Dropped, nil
 }
 
 // Route returns the shard for a batch with this key, which for a batch without

@@ -85,6 +85,8 @@ var plantedBugs = []plantedBug{
 		"return Verdict{First: first.Position, Span: uint32(first.Shard), Meaning: m.meanings[key]}, true", "return Verdict{}, false", kills},
 	{history.Refusals, "a batch is refused after it was saved", "ingest/ingest.go",
 		"if g.saved.Position != 0 {", "if g.saved.Position%32 == 1 {\nreturn Receipt{}, apierr.New(apierr.OverLimit, \"busy\")\n} else if g.saved.Position != 0 {", kills},
+	{history.Once, "a block that leaves on a tick has only its first batch's key", "ingest/ingest.go", "	block := *b\n",
+		"block := *b\nfor i := 1; g.ticks > 0 && i < len(b.Batches); i++ {\nblock.Batches[i].Key[15]++\n}\n", kills + " --require=ingest_ticked_batches_total"},
 	{history.Retention, "a change of settings forgets the expiry", "shard/apply_route.go",
 		"d.Exists, d.Settings = true, r.Settings", "d.Exists, d.Settings, d.Expiry = true, r.Settings, Expiry{}", kills},
 	// Stamps that are ahead void requests. They expire nothing, since that takes witnessed time too.

@@ -127,15 +127,6 @@ func (s *Scheduler) sheds(j *Job) bool {
 	return s.shedding && j.priority < admit.Upkeep && (j.huge() || j.rows > 0 && len(j.tenant.scans) >= swampJobs)
 }
 
-// Backlogged reports whether a tenant has more short jobs waiting than chance explains.
-func (s *Scheduler) Backlogged(id admit.Tenant) bool {
-	const usualWaiting = 2
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	t := s.tenants[account{id, false}]
-	return t != nil && len(t.waiters[short]) > usualWaiting
-}
-
 // speed is the processor time that scans have lately taken for each row.
 type speed struct{ perRow float64 }
 

@@ -1,0 +1,104 @@
+package ingest
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+)
+
+// Waking a blob or log node and its disk costs far more than a small block does. So the groups that wait all
+// leave at once, in one call to each blob node and then one frame to each log node. Ticks follow the wall
+// clock, so that all ingest nodes share those wake-ups and fsyncs too.
+
+const (
+	// defaultTick leaves half of the 500 ms that an acknowledgement may take for the work.
+	defaultTick = 250 * time.Millisecond
+	// There are shortTicks to a tick.
+	shortTicks = 5
+	// Ticks come tickOffset after the wall clock's, when the requests that the port reads at that moment have joined their groups.
+	tickOffset = 5 * time.Millisecond
+	// A block waits up to convoyPatience for the others of its tick to be built.
+	convoyPatience = 40 * time.Millisecond
+	// While its partition is still saving earlier ones, a group stays for up to maxTicks, and grows. So load makes blocks fewer, never more.
+	maxTicks = 4
+)
+
+// convoy is blocks that are sent together, once the last of them is built.
+type convoy struct {
+	unbuilt  atomic.Int32
+	patience time.Duration
+}
+
+// depart closes the groups, so that their blocks are built.
+func (c *convoy) depart(groups []*group, due time.Time) {
+	c.unbuilt.Store(int32(len(groups)))
+	for _, g := range groups {
+		g.convoy = c
+		g.close(due)
+	}
+}
+
+// leaveBy is called once for each of its blocks, and says how long that may wait for the others.
+func (c *convoy) leaveBy(now time.Time) time.Time {
+	if c.unbuilt.Add(-1) > 0 {
+		return now.Add(c.patience)
+	}
+	return now
+}
+
+// departure is the groups that wait for one tick.
+type departure struct {
+	at     time.Time
+	groups []*group
+}
+
+func sinceTick(now time.Time, period time.Duration) time.Duration {
+	return (time.Duration(now.UnixNano()) - tickOffset) % period
+}
+
+// board has a group closed by the first tick of a kind after now. The batcher has no timer while no group waits.
+func (j *batcher) board(g *group, until hold, now time.Time) {
+	period := j.tick
+	if until == untilShortTick {
+		period /= shortTicks
+	}
+	wait := period - sinceTick(now, period)
+	for _, d := range j.departures {
+		if d.at.Sub(now.Add(wait)).Abs() < j.tick/shortTicks/2 {
+			d.groups = append(d.groups, g)
+			return
+		}
+	}
+	d := &departure{now.Add(wait), []*group{g}}
+	j.departures = append(j.departures, d)
+	time.AfterFunc(time.Until(d.at), func() { j.depart(d) })
+}
+
+func (j *batcher) depart(d *departure) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.departures = slices.DeleteFunc(j.departures, func(other *departure) bool { return other == d })
+	now, together := time.Now(), &convoy{patience: convoyPatience}
+	var leaving []*group
+	for _, g := range d.groups {
+		if g.hold == untilTick {
+			g.stream.tick(now)
+		}
+		g.ticks++
+		switch p := g.partition; {
+		case p.open != g:
+		case g.hold != noHold && p.saving >= busySaves && g.ticks < maxTicks:
+			j.board(g, untilTick, later(now, d.at.Add(j.tick/shortTicks/2)))
+		default:
+			leaving = append(leaving, g)
+		}
+	}
+	together.depart(leaving, d.at)
+}
+
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}

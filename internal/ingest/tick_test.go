@@ -1,0 +1,165 @@
+package ingest
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/simtime"
+	"github.com/lanternwatch/shardlog/internal/blob"
+	"github.com/lanternwatch/shardlog/internal/log"
+	"github.com/lanternwatch/shardlog/internal/place"
+	"github.com/lanternwatch/shardlog/internal/rpc"
+	"github.com/lanternwatch/shardlog/internal/rpc/rpctest"
+	"github.com/lanternwatch/shardlog/internal/shard"
+)
+
+// fleet starts nodes that pass batches to each other. change may alter each one's configuration.
+func (c *cluster) fleet(count int, change func(*Config)) (nodes []*Node) {
+	var network rpctest.Network
+	var members []place.Node
+	for i := range count {
+		name := fmt.Sprint("ingest-", i)
+		members = append(members, place.Node{Name: name, Host: name, Addr: name})
+	}
+	for _, m := range members {
+		peers := rpc.NewPool(network.Config())
+		c.Cleanup(peers.Close)
+		cfg := Config{Name: m.Name, Members: members, Server: network.Serve(c.T, m.Name), Peers: peers, Log: c.log, Blobs: c.blobs, Shards: testShards}
+		change(&cfg)
+		nodes = append(nodes, New(cfg, slog.New(slog.DiscardHandler), nil))
+	}
+	return nodes
+}
+
+// sendOnTimers has each tenant send a batch in each period, to every node in turn, and returns how many that were.
+func (c *cluster) sendOnTimers(nodes []*Node, tenants int, period, length time.Duration) (batches int) {
+	var senders sync.WaitGroup
+	defer senders.Wait()
+	batches = tenants * int(length/period)
+	for i := range batches {
+		senders.Go(func() {
+			if _, err := nodes[i/tenants%len(nodes)].Ingest(c.Context(), Tenant{ID: shard.TenantID(1 + i%tenants)}, one(fmt.Sprint(i))); err != nil {
+				c.Error(err)
+			}
+		})
+		time.Sleep(period / time.Duration(tenants))
+	}
+	return batches
+}
+
+// leavingStore notes the moments at which puts are made.
+type leavingStore struct {
+	blob.Store
+	mu    sync.Mutex
+	calls map[time.Time]bool
+}
+
+func (s *leavingStore) Put(ctx context.Context, name string, data []byte) error {
+	s.mu.Lock()
+	s.calls[time.Now()] = true
+	s.mu.Unlock()
+	time.Sleep(saveTakes)
+	return s.Store.Put(ctx, name, data)
+}
+
+func TestAllNodesBlocksLeaveOnTheSameTicks(t *testing.T) {
+	const length = 10 * time.Second
+	for period, every := range map[time.Duration]time.Duration{50 * time.Millisecond: defaultTick, time.Second: defaultTick / shortTicks} {
+		simtime.Test(t, func(t *testing.T) {
+			c := newCluster(t)
+			store := &leavingStore{Store: c.blobs, calls: map[time.Time]bool{}}
+			began := time.Now()
+			c.sendOnTimers(c.fleet(2, func(cfg *Config) { cfg.Blobs = store }), int(400*period.Seconds()+0.5), period, length)
+			calls := 0
+			for at := range store.calls {
+				if at.Sub(began) > 2*time.Second {
+					calls++
+				}
+			}
+			if calls > int(length/every) {
+				t.Errorf("with a batch every %v from each tenant, the store was woken %d times", period, calls)
+			}
+		})
+	}
+}
+
+// askedLog counts the questions that a node puts.
+type askedLog struct {
+	log.Log
+	asked *atomic.Int64
+}
+
+func (l askedLog) Inspect(ctx context.Context, s logtypes.Shard, question []byte) ([]byte, logtypes.Position, error) {
+	l.asked.Add(1)
+	return l.Log.Inspect(ctx, s, question)
+}
+
+func TestAFirstBatchGoesToItsGathererAndOnlyThatAsksTheLog(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		c, asked := newCluster(t), map[string]*atomic.Int64{}
+		nodes := c.fleet(4, func(cfg *Config) {
+			asked[cfg.Name] = new(atomic.Int64)
+			cfg.Log = askedLog{cfg.Log, asked[cfg.Name]}
+		})
+		c.sendOnTimers(nodes, 1, time.Second, 4*time.Second)
+		gatherer := nodes[0].gatherers.Load().Rank(shard.Layout{Shards: testShards}.Home(shard.DatasetID{Tenant: 1, Name: "logs"}))[0].Name
+		for name, questions := range asked {
+			if (questions.Load() > 0) != (name == gatherer) {
+				t.Errorf("%s asked the log %d times, and the gatherer is %s", name, questions.Load(), gatherer)
+			}
+		}
+	})
+}
+
+func TestAClusterThatIsSlowAllOverChangesNoRoute(t *testing.T) {
+	for _, delay := range []time.Duration{600 * time.Millisecond, 6 * time.Second} {
+		simtime.Test(t, func(t *testing.T) {
+			const tenants, length = 24, 15 * time.Second
+			c := newCluster(t)
+			c.slowBlobs(delay)
+			nodes := c.fleet(2, func(*Config) {})
+			for _, n := range nodes { // One that saved nothing itself could not know that the cluster is slow.
+				n.SetOverrides(place.Overrides{0: {First: "ingest-0"}, 1: {First: "ingest-1"}})
+			}
+			batches := c.sendOnTimers(nodes, tenants, 100*time.Millisecond, length)
+			gatherers := map[shard.DatasetID]int{}
+			for _, n := range nodes {
+				for id := range n.batcher.streams {
+					gatherers[id]++
+				}
+			}
+			for id, count := range gatherers {
+				if count != 1 {
+					t.Errorf("with saves of %v, %d nodes saved the batches of %v", delay, count, id)
+				}
+			}
+			if spots, blocks := c.saved(); len(spots) != batches || blocks > tenants*int(length/defaultTick) {
+				t.Errorf("with saves of %v, %d of %d batches are in %d blocks", delay, len(spots), batches, blocks)
+			}
+		})
+	}
+}
+
+func TestAGatherersRefusalForLoadGoesToTheSenderWithTheHint(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		nodes := c.fleet(2, func(cfg *Config) { cfg.MaxBatches = 1 })
+		gatherer, other := nodes[0], nodes[1]
+		if other.gatherers.Load().Rank(other.datasets.Layout.Home(shard.DatasetID{Tenant: acme.ID, Name: "logs"}))[0].Name == other.cfg.Name {
+			gatherer, other = other, gatherer
+		}
+		gatherer.overload.enter(acme.ID)
+		var a advice
+		_, err := other.Ingest(WithSender(t.Context(), &a), acme, one("k"))
+		if spots, _ := c.saved(); !apierr.Is(err, apierr.OverLimit) || len(spots) > 0 || a.hint.To != gatherer.cfg.Name {
+			t.Errorf("got %v with %+v, and saved %v", err, a, spots)
+		}
+	})
+}
