@@ -71,6 +71,7 @@ type endpoints struct {
 	urls    []string
 	current atomic.Uint32
 	router  affinity.Router
+	retries retryBudget
 }
 
 // steeredTimeout takes the place of a longer TryTimeout in a steered try. One silent
@@ -249,6 +250,7 @@ func (c *Client) do(ctx context.Context, k call, reply any) error {
 		}
 		k.header.Set("Idempotency-Key", NewKey())
 	}
+	to.retries.earn()
 	giveUp := time.Now().Add(c.cfg.RetryFor)
 	mayHaveWritten, distrusts, maySteer := false, 0, len(k.body) <= affinity.MaxBodyBytes
 	for tries, backoff := 1, 25*time.Millisecond; ; tries++ {
@@ -267,13 +269,19 @@ func (c *Client) do(ctx context.Context, k call, reply any) error {
 		mayHaveWritten = mayHaveWritten || !k.isRead && !untrusted && !neverConnected(err) && (!refused || refusal.Status >= 500)
 		hopeless := distrusts == tries && tries >= len(to.urls)
 		if (!refused || refusal.passes(k)) && !hopeless {
-			if steered && ctx.Err() == nil && (k.isRead || time.Now().Before(giveUp)) {
+			// Past the budget, a write that was refused for load waits, and then goes the same way. Another address would only pass it on.
+			staysPut := refused && refusal.Status == http.StatusTooManyRequests && !k.isRead && !to.retries.spend()
+			if steered && !staysPut && ctx.Err() == nil && (k.isRead || time.Now().Before(giveUp)) {
 				tries-- // The usual address has not had its turn.
 				continue
 			}
-			to.current.CompareAndSwap(at, at+1)
+			if staysPut {
+				maySteer = steered
+			} else {
+				to.current.CompareAndSwap(at, at+1)
+			}
 			var wait time.Duration
-			if tries%len(to.urls) == 0 { // every address has had its turn
+			if staysPut || tries%len(to.urls) == 0 { // or every address has had its turn
 				wait, backoff = backoff, min(2*backoff, 2*time.Second)
 				if refused {
 					wait = max(wait, refusal.retryAfter)
@@ -282,7 +290,7 @@ func (c *Client) do(ctx context.Context, k call, reply any) error {
 			}
 			// A silent address uses up a whole TryTimeout, which may be more than RetryFor.
 			// Only a batch is held to that strictly, since it must stay within the key window.
-			untried := tries < len(to.urls) && !strings.HasSuffix(k.path, "/events")
+			untried := tries < len(to.urls) && !staysPut && !strings.HasSuffix(k.path, "/events")
 			if (untried || time.Now().Add(wait).Before(giveUp)) && sleep(ctx, wait) {
 				continue
 			}

@@ -103,12 +103,25 @@ func (v *View) askPatiently(ctx context.Context) bool {
 // It waits for that while worthWaiting. It asks nothing itself, which would only time out and add to the log's load.
 func (v *View) awaitTrust(ctx context.Context, arrived time.Time, worthWaiting func() bool) bool {
 	// The age is read last, so that a stall between the two readings can only make the view look older.
-	for !v.mayVouch() && trustFor+time.Since(arrived) <= v.ageEvenAsleep() {
-		if !worthWaiting() || time.Since(arrived) >= awaitTrustFor || !beat.Sleep(ctx, awakeEvery/5) {
+	isTrusted := func() bool { return v.mayVouch() || trustFor+time.Since(arrived) > v.ageEvenAsleep() }
+	if isTrusted() {
+		return true
+	}
+	ctx, cancel := context.WithDeadline(ctx, arrived.Add(awaitTrustFor))
+	defer cancel()
+	v.doubts.waiting.Add(1)
+	defer v.doubts.waiting.Add(-1)
+	for {
+		changed := v.nextChangeOfTrust()
+		if trusted := isTrusted(); trusted || !worthWaiting() {
+			return trusted
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
 			return false
 		}
 	}
-	return true
 }
 
 // noteAwake returns how long this process has run since it last stalled.

@@ -51,6 +51,7 @@ type View struct {
 	// startsFromPeers means that it may borrow before it has read the control log at all.
 	startsFromPeers bool
 	readFile        func() []cluster.Member // nil unless addresses come from there
+	doubts          doubts
 
 	mu       sync.RWMutex
 	machine  *Machine
@@ -375,11 +376,7 @@ func (v *View) Authenticate(ctx context.Context, token string) (Grant, error) {
 			return g, err
 		}
 	}
-	began := time.Now()
-	synced := v.Sync(ctx) == nil
-	if synced {
-		v.noteConfirmed(began)
-	}
+	synced := v.confirm(ctx)
 	if synced || v.awaitTrust(ctx, arrived, func() bool { return v.holds(hash) }) {
 		g, ok, err := v.grant(ctx, hash)
 		if ok && v.AwaitsPurges() {

@@ -105,7 +105,7 @@ var plantedBugs = []plantedBug{
 		"kind := kindOf(tenant.ID, plan, req.NoResultCache)",
 		"kind := kindOf(tenant.ID, plan, req.NoResultCache)\nif plan.Dataset == \"tally\" {\nkind.dataset.Tenant = 1\n}", kills},
 	{history.Tokens, "a token that a node has not seen is taken to be wrong", "control/view.go",
-		"synced := v.Sync(ctx) == nil", "synced := true", cuts},
+		"synced := v.confirm(ctx)", "synced := true", cuts},
 	// The ids are counted here. A random id's purge would have its second owner dropped at once, and so hide the leak.
 	{history.Tenants, "a tenant takes over the id of one that was dropped", "control/tenant_drops.go", "if !r.isV4() {",
 		"if m.Dropped[m.LastTenant-1] {\nm.LastTenant--\n}\ndelete(m.Dropped, m.LastTenant)\nif true {", kills},

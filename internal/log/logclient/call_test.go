@@ -1,6 +1,7 @@
 package logclient
 
 import (
+	"context"
 	"log/slog"
 	"testing"
 	"time"
@@ -88,6 +89,28 @@ func TestAnAppendInABurstWaitsBrieflyAndHoldsNoOtherCallUp(t *testing.T) {
 			if took := time.Since(began); took != want {
 				t.Errorf("the calls left after %v, want %v", took, want)
 			}
+		}
+	})
+}
+
+func TestTheControlLogsCallsQueueBehindNoShards(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		cluster := log.Cluster{Shards: 1, Replicas: 1, Founders: []log.Member{{Name: "a", Host: "a"}}}
+		c := New(Config{Cluster: cluster, ControlApart: true}, slog.New(slog.DiscardHandler), nil)
+		defer c.Close()
+		var nodes []*node
+		for _, of := range []*Client{c, c.control} {
+			of.mu.Lock()
+			n := of.guess(&call{})
+			n.running, nodes = true, append(nodes, n)
+			of.mu.Unlock()
+		}
+		defer c.Follow(logtypes.Control, 0, nil)()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+		defer cancel()
+		_, _ = c.Committed(ctx, logtypes.Control)
+		if len(nodes[0].frames) != 0 || len(nodes[1].frames) != 1 {
+			t.Error("a call to the control log went by the shards' connection")
 		}
 	})
 }

@@ -35,6 +35,8 @@ type Config struct {
 	// Crowd is about how many clients the logs have. The more, the more patient each
 	// is with a control log that has no sequencer, which their tries would keep so.
 	Crowd int
+	// ControlApart gives the control log connections of its own, so that its calls queue behind no shard's.
+	ControlApart bool
 }
 
 // Client implements log.Log, with one connection to each log node that it uses.
@@ -43,6 +45,8 @@ type Client struct {
 	logger  *slog.Logger
 	retries prometheus.Counter
 	pages   *pageQueue
+	// control, unless it is nil, makes the calls to the control log.
+	control *Client
 	// timeFailures counts the calls of Time that have failed in a row.
 	timeFailures atomic.Uint32
 
@@ -76,6 +80,11 @@ func New(cfg Config, logger *slog.Logger, metrics prometheus.Registerer) *Client
 	if metrics != nil {
 		_ = metrics.Register(c.retries) // a second client in one process goes uncounted
 	}
+	if cfg.ControlApart {
+		cfg.ControlApart = false
+		c.control = New(cfg, logger, nil)
+		c.control.retries = c.retries
+	}
 	c.ctx, c.close = context.WithCancel(context.Background())
 	c.SetMembers(cfg.Cluster.Founders)
 	c.goroutines.Go(c.keepTime)
@@ -87,6 +96,9 @@ func New(cfg Config, logger *slog.Logger, metrics prometheus.Registerer) *Client
 
 // SetMembers replaces the list of log nodes.
 func (c *Client) SetMembers(members []log.Member) {
+	if c.control != nil {
+		c.control.SetMembers(members)
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, n := range c.nodes {
@@ -106,7 +118,18 @@ func (c *Client) Close() error {
 	c.mu.Unlock()
 	c.pages.close()
 	c.goroutines.Wait()
+	if c.control != nil {
+		return c.control.Close()
+	}
 	return nil
+}
+
+// of returns the client that makes a log's calls.
+func (c *Client) of(shard logtypes.Shard) *Client {
+	if shard == logtypes.Control && c.control != nil {
+		return c.control
+	}
+	return c
 }
 
 // do returns a reply with StatusOK, or an error.
@@ -114,6 +137,7 @@ func (c *Client) do(ctx context.Context, q protocol.Request) (*call, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, fmt.Errorf("%w: %w", log.ErrUnavailable, err)
 	}
+	c = c.of(q.Shard)
 	q.Unhurried = log.IsUnhurried(ctx)
 	k := &call{Request: q, done: make(chan struct{}), inBurst: (q.Op == protocol.OpAppend || q.Op == protocol.OpInspect) && log.IsInBurst(ctx)}
 	c.start(k)

@@ -23,6 +23,7 @@ func (c *Client) Follow(shard logtypes.Shard, after logtypes.Position, deliver f
 		Request: protocol.Request{Op: protocol.OpFollow, Shard: shard, Position: after, MaxBytes: followPageBytes},
 		deliver: deliver,
 	}
+	c = c.of(shard)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.subscribed[shard] = append(c.subscribed[shard], k)
