@@ -109,6 +109,7 @@ These are one story, oldest first.
 | [Hand-written parts](hand-written-parts.md) | Keep our own RPC layer, codecs and sets of ids, measured against gRPC, protobuf and Roaring. | Stands. |
 | [Slow peers](slow-peers.md) | Eject a blob node or a gatherer that answers but is slow, for longer each time. | Stands. |
 | [Marks](marks.md) | Each row carries what identifies it. Claims and receipts are a cache, and doubt means looking in the blocks. | Stands. |
+| [Tombstones](tombstones.md) | The marks of deleted rows live in blobs for a key window, and lookups read them. | Stands. |
 
 ## Deletes and background work
 

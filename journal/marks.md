@@ -38,7 +38,7 @@ The first filter was buckets of 32-bit tags. Probing it was 69% of the ingest no
 | Batches under UUIDv7 keys | 1.9, 2.1, 2.0 | 1.5, 1.7, 1.3 | 0.75 | 0.62 to 0.54 |
 | Ids without times, one run of 2 million | 8.1 | 9.8 | 1.2 | 1.8 to 2.5 |
 
-Batches under UUIDv7 keys get no marks and no lookups. Their row is of 8 million events, 5,000 to a request, from 12 senders, at 512 MiB. It shows no cost, and is no gain of this change: the build had other changes too, and the machine was noisy. A first try with the smaller load took only seconds a run and went the other way, with 2.4, 1.4 and 1.9 against 2.6, 2.0 and 2.7. The first two rows are from before lookups also asked for the marks of erased rows, which adds a small question to each shard.
+Batches under UUIDv7 keys get no marks and no lookups. Their row is of 8 million events, 5,000 to a request, from 12 senders, at 512 MiB. It shows no cost, and is no gain of this change: the build had other changes too, and the machine was noisy. A first try with the smaller load took only seconds a run and went the other way, with 2.4, 1.4 and 1.9 against 2.6, 2.0 and 2.7. The first two rows are from before lookups also asked for the marks of erased rows, which then added a small question to each shard.
 
 The backfill's rate fell from about 160,000 events a second to between 51,000 and 104,000. The spans' rates were between 45,000 and 124,000 in both builds. In the one slow run that was sampled, the senders mostly waited in the batcher, which holds batches back to share blocks.
 
@@ -53,7 +53,7 @@ A lookup costs events × the blocks that meet their times. It was not measured b
 - **A batch of nothing but repeats needs no receipt.** That holds if its events have times. A timeless event's window can end before that of the request which left it out, and the request's retry then saved it again.
 - **A marked claim whose key has a receipt means a marked block.** A retry across the upgrade claims its events anew, and its key has the receipt of a block without marks. It found no mark and saved the document again. The stored clusters of earlier releases showed that. A shard now knows where its marked blocks begin, and an earlier receipt stands for its events.
 - **A request has one mark.** A large one has one for each slice if a small node saves it: [MRK1](bugs/mrk1-slices-and-the-whole-have-other-marks.md).
-- **An event that is both erased and forgotten may be saved again.** A model's outside test brought a deleted document back within 9 s, with no fault. Shards now keep the marks of erased rows for a key window. [KN8](bugs/kn8-batched-anew.md) says what is still open.
+- **An event that is both erased and forgotten may be saved again.** A model's outside test brought a deleted document back within 9 s, with no fault. The marks of erased rows now stay in [tombstones](tombstones.md) for a key window.
 - **The simulation found doubles after losses, twice, and both were its own.** The test log's `Lose` replays only untrimmed records. And real workers stop when a log's history changes, which the simulated compactors did not, so a merge from before the loss named blocks by reused numbers.
 
 ## What is left

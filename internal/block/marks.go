@@ -33,6 +33,17 @@ func (b *Builder) AddMark(row int, m Mark) {
 	b.marks.AddText(uint32(row), hex.AppendEncode(b.spelledMark[:0], m[:]))
 }
 
+// OfMarks encodes a block whose rows have those marks, no fields and the time zero.
+func OfMarks(marks []Mark) ([]byte, error) {
+	var b Builder
+	b.Grow(len(marks))
+	for row, m := range marks {
+		b.EndRow(0)
+		b.AddMark(row, m)
+	}
+	return b.Encode(Fast)
+}
+
 // hideMarks takes the last column of a header of versionWithMarks out of its fields.
 func (h *Header) hideMarks(c *cursor) {
 	last := len(h.places) - 1

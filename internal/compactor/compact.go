@@ -72,13 +72,9 @@ func (l *lostBlocks) Error() string {
 		len(l.blocks), l.blocks[0].DescribeTimes(), l.first)
 }
 
-func isLoss(err error) bool {
-	return errors.Is(err, blob.ErrNotFound) || errors.Is(err, blob.ErrDamaged) || errors.Is(err, block.ErrDamaged)
-}
-
 // setAside notes b as lost if err says so, and otherwise returns err.
 func (t *task) setAside(b *shard.Block, err error) error {
-	if !isLoss(err) {
+	if !writer.IsLoss(err) {
 		return err
 	}
 	if now, _ := t.current(); now.Block(b.ID) == nil || now.Block(b.ID).Vector != b.Vector {
@@ -281,7 +277,7 @@ func (t *task) compact(ctx context.Context, j plan.Job) error {
 }
 
 func (t *task) compactRun(ctx context.Context, j plan.Job, inputs []*block.Block, decodedBytes int64) error {
-	outputs, cuts, erased, err := t.merge(ctx, j, inputs, decodedBytes)
+	outputs, cuts, deleted, err := t.merge(ctx, j, inputs, decodedBytes)
 	if errors.Is(err, block.ErrTooLarge) && len(j.Inputs) > 1 {
 		half := len(inputs) / 2
 		return errors.Join(
@@ -296,7 +292,11 @@ func (t *task) compactRun(ctx context.Context, j plan.Job, inputs []*block.Block
 		return nil
 	}
 
-	record := shard.Compaction{Dataset: t.dataset, Stamp: t.snap.Position, ListVersion: t.client.ListVersion(), Erased: erased}
+	record := shard.Compaction{Dataset: t.dataset, Stamp: t.snap.Position, ListVersion: t.client.ListVersion()}
+	record.Tombstones, err = t.client.PutTombstones(ctx, t.dataset, t.shard, deleted)
+	if err != nil {
+		return err
+	}
 	for _, b := range j.Inputs {
 		record.Inputs = append(record.Inputs, b.ID)
 	}
@@ -322,11 +322,7 @@ func (t *task) compactRun(ctx context.Context, j plan.Job, inputs []*block.Block
 		g.Go(func() error { return t.cfg.Blobs.Put(uploading, record.Outputs[i].Blob.Name(t.shard), b.Data()) })
 	}
 	if err := g.Wait(); err != nil {
-		var blobs []shard.BlobID
-		for _, u := range record.Outputs {
-			blobs = append(blobs, u.Blob)
-		}
-		t.client.DiscardRefused(ctx, t.shard, err, blobs...)
+		t.client.DiscardRefused(ctx, t.shard, err, namedBlobs(&record)...)
 		return fmt.Errorf("storing outputs: %w", err)
 	}
 	return t.commit(ctx, &record, outputs)
@@ -364,7 +360,7 @@ func (t *task) fetch(ctx context.Context, j *plan.Job) ([]*block.Block, error) {
 			if err != nil {
 				failures[i] = fmt.Errorf("reading %s: %w", wanted[i].Name, err)
 			}
-			if isLoss(err) {
+			if writer.IsLoss(err) {
 				return nil
 			}
 			return failures[i]
@@ -384,7 +380,7 @@ func (t *task) fetch(ctx context.Context, j *plan.Job) ([]*block.Block, error) {
 	return slices.DeleteFunc(opened, func(b *block.Block) bool { return b == nil }), nil
 }
 
-func (t *task) merge(ctx context.Context, j plan.Job, opened []*block.Block, decodedBytes int64) (outputs []*block.Block, cuts []int64, erased []block.Mark, err error) {
+func (t *task) merge(ctx context.Context, j plan.Job, opened []*block.Block, decodedBytes int64) (outputs []*block.Block, cuts []int64, deleted []block.Mark, err error) {
 	inputs, visible := make([]block.MergeInput, len(opened)), 0
 	for i, b := range opened {
 		drop, err := t.hidden(ctx, j.Inputs[i], b.Header, b)
@@ -398,6 +394,10 @@ func (t *task) merge(ctx context.Context, j plan.Job, opened []*block.Block, dec
 	}
 	if decodedBytes > t.cfg.MemoryBytes { // which only a single block can be
 		return nil, nil, nil, errTooLarge
+	}
+	deleted, err = t.deletedMarks(ctx, j.Inputs, inputs)
+	if err != nil {
+		return nil, nil, nil, err
 	}
 	effort := j.Effort(visible, decodedBytes)
 	layout := func() (block.Layout, error) { return block.Layout{}, nil }
@@ -427,8 +427,7 @@ func (t *task) merge(ctx context.Context, j plan.Job, opened []*block.Block, dec
 	if visible != 0 {
 		return nil, nil, nil, fmt.Errorf("the merge is off by %d rows", visible)
 	}
-	erased, err = t.erasedMarks(j.Inputs, inputs)
-	return outputs, cuts, erased, err
+	return outputs, cuts, deleted, nil
 }
 
 // partRows is the most rows of one block that fit in memory at once.
@@ -442,9 +441,8 @@ func (t *task) commit(ctx context.Context, record *shard.Compaction, outputs []*
 		return err
 	}
 	var rows, bytes float64
-	var blobs []shard.BlobID
 	for _, u := range record.Outputs {
-		rows, bytes, blobs = rows+float64(u.Rows), bytes+float64(u.Bytes), append(blobs, u.Blob)
+		rows, bytes = rows+float64(u.Rows), bytes+float64(u.Bytes)
 	}
 	if verdict.Raced {
 		t.metrics.races.Inc()
@@ -458,13 +456,17 @@ func (t *task) commit(ctx context.Context, record *shard.Compaction, outputs []*
 	}
 	t.metrics.compactions.WithLabelValues(verdict.Outcome.String()).Inc()
 	t.metrics.wasted.Add(rows)
-	if verdict.Outcome.Abandoned() && len(blobs) > 0 {
+	if blobs := namedBlobs(record); verdict.Outcome.Abandoned() && len(blobs) > 0 {
 		t.client.Discard(ctx, t.shard, blobs...)
 	}
 	if verdict.Outcome == shard.OldList {
 		return writer.ErrOldList // or the job would be done again at once, and in vain
 	}
 	return nil
+}
+
+func namedBlobs(r *shard.Compaction) []shard.BlobID {
+	return shard.BlobsOf(slices.Concat(r.Outputs, r.Tombstones))
 }
 
 // append returns once the record has been replayed here, so that the next plan

@@ -11,6 +11,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/replay"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
 // maxConditionBytes bounds the parsed deletes that one job keeps.
@@ -37,7 +38,7 @@ func (t *task) searchAhead(ctx context.Context, blocks []*shard.Block) ([]*shard
 			return blocks[:i], nil
 		}
 		_, err := t.hidesRows(ctx, b)
-		if err != nil && !isLoss(err) { // the merge sets such a block aside
+		if err != nil && !writer.IsLoss(err) { // the merge sets such a block aside
 			return nil, err
 		}
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/sql"
 	"github.com/lanternwatch/shardlog/internal/summary"
+	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
 // maxRereadRows bounds the rows that a merge reads again, for the tables that its sources were too small to keep.
@@ -34,7 +35,7 @@ func (u *unreadableSummary) Error() string { return "a summary can't be read: " 
 // readOf reads one of a summary's blobs.
 func (t *task) readOf(ctx context.Context, s *shard.Summary, id shard.BlobID) ([]byte, error) {
 	data, err := t.cfg.Blobs.Get(ctx, id.Name(t.shard), 0, blob.ToEnd)
-	if isLoss(err) {
+	if writer.IsLoss(err) {
 		err = &unreadableSummary{s, err}
 	}
 	return data, err

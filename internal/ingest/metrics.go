@@ -14,7 +14,7 @@ import (
 type metrics struct {
 	batches                                                     *prometheus.CounterVec
 	events, bodyBytes, blocks, blockBytes, forwarded, ejections prometheus.Counter
-	repeatedEvents, lookups, ticked                             prometheus.Counter
+	repeatedEvents, lookups, ticked, tombstoneMatches           prometheus.Counter
 	seconds                                                     prometheus.Histogram
 	share, slowed                                               prometheus.Gauge
 	// warnings keeps an outage from flooding the node's log.
@@ -42,6 +42,8 @@ func newMetrics(reg prometheus.Registerer, m *memory.Budget) *metrics {
 		repeatedEvents: counter("repeated_events_total", "Documents and spans that were left out, since one with the same id and contents was saved."),
 		lookups:        counter("lookups_total", "Times that the blocks were read to learn whether events were saved already."),
 		ticked:         counter("ticked_batches_total", "Batches that were saved in a block that others shared, and that left on a tick."),
+
+		tombstoneMatches: counter("tombstone_matches_total", "Marks that lookups found among those of deleted events."),
 		seconds: with.NewHistogram(prometheus.HistogramOpts{
 			Name: "shardlog_ingest_seconds", Help: "Time from the start of a batch to its receipt.",
 			Buckets: prometheus.ExponentialBuckets(0.001, 2, 15),

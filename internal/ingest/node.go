@@ -247,6 +247,7 @@ func New(cfg Config, logger *slog.Logger, reg prometheus.Registerer) *Node {
 			Log: cfg.Log, Blobs: cfg.Blobs, Layout: shard.Layout{Shards: uint32(cfg.Shards)}, ClusterVersion: cfg.ClusterVersion,
 			KeyWindow: cfg.KeyWindow, Now: cfg.Now, Clock: cfg.Clock, Limits: cfg.Limits, Rates: rates,
 			FilterBytes: cfg.MemoryBytes / filterShare, OnLookup: func() { n.metrics.lookups.Inc() },
+			OnTombstone:     func(marks int) { n.metrics.tombstoneMatches.Add(float64(marks)) },
 			ShardFieldBytes: min(cfg.MemoryBytes/8, maxShardFieldBytes),
 			AcquirePlanner: func(ctx context.Context, t shard.TenantID) (func(), error) {
 				done, err := planners.Acquire(ctx, t, maxWait)

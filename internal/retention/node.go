@@ -123,8 +123,8 @@ type Node struct {
 	// auditRest belongs to auditBlocks.
 	auditRest time.Duration
 
-	checkpoints, collected, orphans, evictions, expiries prometheus.Counter
-	resizes                                              *prometheus.CounterVec
+	checkpoints, collected, orphans, evictions, expiries, stripped prometheus.Counter
+	resizes                                                        *prometheus.CounterVec
 
 	// homes, removals, resting and overdue belong to Run's goroutine.
 	homes    map[shard.DatasetID]*home
@@ -176,6 +176,7 @@ func New(cfg Config, logger *slog.Logger, reg prometheus.Registerer) *Node {
 		orphans:     counter("shardlog_orphans_collected_total", "Blobs deleted that no record had committed."),
 		evictions:   counter("shardlog_readers_evicted_total", "Pins removed because their reader had stopped."),
 		expiries:    counter("shardlog_retention_deletes_total", "Retention deletes committed."),
+		stripped:    counter("shardlog_tombstones_stripped_total", "Deleted blocks with ids that were swapped for their marks."),
 		resizes: promauto.With(reg).NewCounterVec(prometheus.CounterOpts{
 			Name: "shardlog_autoscale_total", Help: "Changes of width that autoscaling asked for."}, []string{"direction"}),
 		homes: map[shard.DatasetID]*home{}, removals: map[logtypes.Shard]removals{}, resting: map[chore]logtypes.Time{},
@@ -383,6 +384,12 @@ func (n *Node) look(ctx context.Context, v worker.View) {
 	} else if dueByResult(collect, true, first, v.Released) {
 		n.start(ctx, collect, func(ctx context.Context) error { return n.collect(log.Unhurried(ctx), v) })
 	}
+	strip := chore{what: "strip", shard: v.Shard}
+	if whole, since := wholeTombstones(v); whole == 0 {
+		delete(n.overdue, strip)
+	} else if dueByResult(strip, true, logtypes.Position(whole), max(since, v.Released)) {
+		n.start(ctx, strip, func(ctx context.Context) error { return n.stripTombstones(ctx, v) })
+	}
 	erase := chore{what: "erase", shard: v.Shard}
 	if through := erasable(v).through; through == 0 {
 		delete(n.overdue, erase)
@@ -430,7 +437,7 @@ func (n *Node) start(ctx context.Context, c chore, do func(context.Context) erro
 	most := maxChores
 	if c.what == "resize" || c.what == "settle" {
 		most *= 2
-	} else if c.what == lookForADrop || c.what == "erase" || c.what == "purge" { // these may all be waiting for one node that is down
+	} else if c.what == lookForADrop || c.what == "erase" || c.what == "strip" || c.what == "purge" { // these may all be waiting for one node that is down
 		most /= 2
 	}
 	if len(n.chores) >= most {

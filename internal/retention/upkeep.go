@@ -131,7 +131,7 @@ func (n *Node) withCapacityFor(ctx context.Context, v worker.View, do func(conte
 	bytes := int64(len(v.Garbage)) * bytesPerEntry
 	var batches uint64
 	for _, d := range v.Datasets {
-		bytes += int64(1+len(d.Blocks)) * bytesPerEntry
+		bytes += int64(1+len(d.Blocks)+len(d.Tombstones())) * bytesPerEntry
 		batches += d.RowsIngested // at most
 		for _, f := range d.Fields {
 			bytes += int64(len(f.Name))

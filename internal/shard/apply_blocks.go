@@ -31,7 +31,8 @@ func (r *Data) apply(c *Catalog) Verdict {
 	}
 	d.Exists = c.isHome(r.Dataset)
 	c.ingest(d, r.Block, r.Fields)
-	d.Blocks[len(d.Blocks)-1].Vintage = r.vintage()
+	added := d.Blocks[len(d.Blocks)-1]
+	added.Vintage, added.HasIDs = r.vintage(), r.HasIDs
 	c.advanceSources(d, r.Batches)
 	c.KeyWindow = r.KeyWindow
 	c.commit(r.Dataset, d)
@@ -54,13 +55,14 @@ func (c *Catalog) addBlock(d *Dataset, u Upload, stamp logtypes.Position) {
 	d.Blocks = append(d.Blocks, &Block{Upload: u, ID: c.lastBlock, Stamp: stamp, Added: c.Time, History: c.history})
 }
 
-// removeBlocks turns the blocks that drop picks into garbage, and returns them.
+// removeBlocks buries the blocks that drop picks, and returns them.
 func (c *Catalog) removeBlocks(d *Dataset, drop func(*Block) bool) (removed []*Block) {
 	d.Blocks = without(d.Blocks, func(b *Block) bool {
 		if !drop(b) {
 			return false
 		}
-		removed, c.Garbage = append(removed, b), append(c.Garbage, Garbage{b.Blob, c.Position})
+		removed = append(removed, b)
+		c.bury(d, b)
 		return true
 	})
 	c.reportRemoved(d, removed)
@@ -75,7 +77,7 @@ func (c *Catalog) releaseDerived(d *Dataset, removed []*Block) {
 	c.dropSlicesOf(d, removed)
 }
 
-// removeListed is removeBlocks for those of some ascending IDs that are live. It looks at
+// removeListed turns into garbage those of some ascending IDs that are live. It looks at
 // few of the other blocks, each of which would be a miss in the processor's cache.
 func (c *Catalog) removeListed(d *Dataset, ids []BlockID) []*Block {
 	kept, removed, rest := make([]*Block, 0, len(d.Blocks)), make([]*Block, 0, len(ids)), d.Blocks
@@ -117,11 +119,11 @@ func (r *Compaction) apply(c *Catalog) Verdict {
 		return void(Stale)
 	}
 	v := Verdict{Raced: len(d.Deletes) > 0 && d.Deletes[len(d.Deletes)-1].Position > r.Stamp}
-	live, taken := 0, false
+	live, taken, hasIDs := 0, false, false
 	for _, id := range r.Inputs {
 		switch b := d.Block(id); {
 		case b != nil:
-			live++
+			live, hasIDs = live+1, hasIDs || b.HasIDs
 			v.Raced = v.Raced || d.Expiry.Position > r.Stamp && b.MinTime < d.Expiry.Before
 		case d.wasHidden(id):
 			v.Raced = true
@@ -140,11 +142,12 @@ func (r *Compaction) apply(c *Catalog) Verdict {
 	case d.forgotten > r.Stamp:
 		v.Outcome = DeleteForgotten
 	default:
+		r.addTombstones(d)
 		inputs := c.removeListed(d, r.Inputs)
 		for _, u := range r.Outputs {
 			c.addBlock(d, u, r.Stamp)
 			output := d.Blocks[len(d.Blocks)-1]
-			output.Vintage, output.History = vintage, history
+			output.Vintage, output.History, output.HasIDs = vintage, history, hasIDs
 		}
 		c.relistSummaries(d, r, inputs, d.Blocks[len(d.Blocks)-len(r.Outputs):])
 		if slices.ContainsFunc(d.Blocks[len(d.Blocks)-len(r.Outputs):], d.WhollyHidden) {
@@ -219,6 +222,7 @@ func (r *Purge) apply(c *Catalog) Verdict {
 	}
 	c.report(Effect{Kind: DatasetReset})
 	c.removeBlocks(d, func(*Block) bool { return true })
+	c.dropAllTombstones(d)
 	c.commit(r.Dataset, d)
 	delete(c.datasets, r.Dataset)
 	if len(d.Retired) > 0 || d.Announcement != nil || slices.ContainsFunc(d.Deletes, func(p Predicate) bool { return p.Meaning.Dialect != 0 }) {

@@ -55,6 +55,7 @@ func (r *Adopt) apply(c *Catalog) Verdict {
 		if r.Settings.LastDrop > d.Settings.Version && len(d.Blocks) == 0 {
 			c.setExpiry(d, Expiry{})
 			d.forgetFields()
+			c.dropAllTombstones(d)
 		}
 		// During a drop they are still to be handed over, and its delete takes them.
 		if r.Settings.LastDrop > d.Settings.Version && !r.Settings.Dropping {

@@ -106,6 +106,7 @@ func (m *Machine) LiveBlocks() (blocks []Upload) {
 		for _, b := range m.catalog.datasets[id].Blocks {
 			blocks = append(blocks, b.Upload)
 		}
+		blocks = append(blocks, m.catalog.datasets[id].storedTombstones()...)
 	}
 	return blocks
 }

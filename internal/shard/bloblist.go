@@ -17,7 +17,7 @@ import (
 //
 // Deletion vectors, slices and summaries are exempt. A reader that finds none works them out from the blocks.
 
-// RequireList voids, from here on, the Data, Compaction and Checkpoint records whose
+// RequireList voids, from here on, the Data, Compaction, StripTombstones and Checkpoint records whose
 // ListVersion is below Version. The requirement never falls.
 //
 // Outcomes: Applied.
@@ -41,6 +41,8 @@ func (m *Machine) wasPutByAnOldList(record Record) bool {
 	case *Heartbeat:
 		return r.ListVersion < m.requiredList
 	case *Compaction:
+		return len(r.Outputs)+len(r.Tombstones) > 0 && r.ListVersion < m.requiredList
+	case *StripTombstones:
 		return len(r.Outputs) > 0 && r.ListVersion < m.requiredList
 	case *Checkpoint:
 		return !r.Blob.IsUnstored() && r.ListVersion < m.requiredList

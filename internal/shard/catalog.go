@@ -129,6 +129,17 @@ func (c *Catalog) Datasets() []DatasetID {
 	return slices.SortedFunc(maps.Keys(c.datasets), DatasetID.compare)
 }
 
+// datasetsWith lists, in order, those for which has holds.
+func (c *Catalog) datasetsWith(has func(*Dataset) bool) (ids []DatasetID) {
+	for id, d := range c.datasets {
+		if has(d) {
+			ids = append(ids, id)
+		}
+	}
+	slices.SortFunc(ids, DatasetID.compare)
+	return ids
+}
+
 // PurgedTenants returns the tenants of which the shard has given up a dataset, and when.
 func (c *Catalog) PurgedTenants() map[TenantID]logtypes.Time { return maps.Clone(c.purged) }
 
@@ -164,6 +175,9 @@ func (c *Catalog) unnamed(blobs []BlobID, before Era) []BlobID {
 			if b.Vector != nil {
 				acquit(&b.Vector.Blob)
 			}
+		}
+		for _, t := range d.Tombstones() {
+			acquit(&t.Blob)
 		}
 		for _, s := range d.Slices {
 			delete(suspects, s.Blob)

@@ -30,6 +30,15 @@ type Upload struct {
 	Keys   block.KeyRange
 }
 
+// BlobsOf returns the names of some uploads.
+func BlobsOf(uploads []Upload) []BlobID {
+	blobs := make([]BlobID, len(uploads))
+	for i, u := range uploads {
+		blobs[i] = u.Blob
+	}
+	return blobs
+}
+
 // Block is a live block. It never changes.
 type Block struct {
 	Upload
@@ -42,6 +51,8 @@ type Block struct {
 	Vintage Vintage
 	// History is the Catalog's when the block's events were saved: see rollback_lineage.go.
 	History uint64
+	// HasIDs is set if the block may have the marks of events with ids, and so may need a tombstone.
+	HasIDs bool
 }
 
 // DescribeTimes gives the times of the block's events exactly, for an operator who must delete just those.
@@ -197,7 +208,8 @@ type Dataset struct {
 	// Summaries are by set, and then as SummariesOf gives them. SummarySets are by ID.
 	Summaries   []*Summary
 	SummarySets []*SummarySet
-	wishes      *[]Wish // or nil
+	wishes      *[]Wish       // or nil
+	tombstones  *[]*Tombstone // or nil
 	// Hastened is the position up to which deletes are to be erased without waiting.
 	Hastened logtypes.Position
 	// Announcement is a delete that is expected soon, or nil. It hides nothing.

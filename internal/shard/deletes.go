@@ -90,6 +90,7 @@ func (r *Delete) apply(c *Catalog) Verdict {
 	if r.DropVersion != 0 {
 		d.sources.drop(max(c.Time, r.Call.Latest))
 		d.origin = nil
+		c.dropAllTombstones(d)
 	}
 	c.commit(r.Dataset, d)
 	return Verdict{Span: d.Span}

@@ -70,6 +70,7 @@ func (m *Machine) part(id DatasetID) Part {
 // clear does to a part that predates a drop what the drop's delete would have done.
 func (c *Catalog) clear(d *Dataset) {
 	c.removeAllBlocks(d)
+	c.dropAllTombstones(d)
 	d.forgetFields()
 	c.setExpiry(d, Expiry{})
 	d.sources.drop(c.Time)

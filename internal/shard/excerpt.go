@@ -36,7 +36,7 @@ type AskBlocks struct {
 	Dataset     DatasetID
 	First, Last int64
 
-	// Found is an Excerpt.
+	// Found is an Excerpt, with the tombstones that meet those times.
 	Found Dataset
 }
 
@@ -49,6 +49,7 @@ func (q *AskBlocks) ask(c *codec.Codec) {
 func (q *AskBlocks) answer(m *Machine) {
 	d := m.catalog.lookup(q.Dataset)
 	q.Found = d.Excerpt(slices.Collect(d.BlocksBetween(q.First, q.Last)))
+	q.Found.setTombstones(without(d.Tombstones(), func(t *Tombstone) bool { return t.Times.Last < q.First || q.Last < t.Times.First }))
 }
 
 func (q *AskBlocks) reply(c *codec.Codec) { q.Found.codeExcerpt(c) }

@@ -89,6 +89,9 @@ package shard
 //   - 48, in snapshot: A flag that retired deletes await a Cleared, and the sum of those so far, laid out as one.
 //   - 50, in Narrow: The version of the settings that it was decided on. It is void under any other, and during a
 //     drop.
+//   - 51, in Data; dataset, from version 4: Nothing, and the block has events with ids; a flag for each block that may.
+//   - 52, in Compaction; dataset, from version 4: Uploads that have the marks of the deleted rows which it drops; the
+//     tombstones. Those and the record StripTombstones (102) are laid out in `tombstones.go`.
 //   - 60, in Configure, PutRule, PutDashboard, NoteCall: The bits of what the call sets (existence, partitions,
 //     retention, autoscale, erase_within, equal_requests, derived, weight; all for a drop, a rule or a dashboard), and
 //     how far a wait for calls without a key has moved its date.
@@ -202,7 +205,6 @@ package shard
 //     the fence, and the position of the first block with marks.
 //   - 243, in key table, from version 4: The room that young claims have passed.
 //   - 244, in AbortKey, from version 4: The times of the request's events, which are saved under other keys.
-//   - 245, in Compaction; key table, from version 4: The marks of deleted rows that it drops; those of the last key window.
 //
 // # Deletion vectors
 //

@@ -75,7 +75,7 @@ func (r *Data) code(c *codec.Codec) {
 			for i := range r.Batches {
 				c.Raw(r.Batches[i].Tail[:])
 			}
-		}), r.Clearance.section(),
+		}), codec.FlagSection(tagHasIDs, &r.HasIDs), r.Clearance.section(),
 		witnessedSection(&r.Witnessed),
 		codec.Optional(tagSources, slices.ContainsFunc(r.Batches, hasOffsets), r.codeOffsets),
 		codec.Optional(tagReplacement, r.Replaces != nil, func(c *codec.Codec) { codec.Pointee(c, &r.Replaces).code(c) }),
@@ -106,7 +106,7 @@ func (r *Compaction) code(c *codec.Codec) {
 	codec.Number(c, &r.Stamp)
 	codeAscending(c, &r.Inputs)
 	codec.List(c, &r.Outputs, codeUpload)
-	c.Sections(listSection(&r.ListVersion), r.erasedSection())
+	c.Sections(listSection(&r.ListVersion), r.tombstonesSection())
 }
 
 func (r *Restamp) code(c *codec.Codec) {

@@ -65,7 +65,7 @@ func (d *Dataset) sections() []codec.Section {
 			})
 		}),
 		codec.Optional(tagHastened, d.Hastened != 0, func(c *codec.Codec) { codec.Number(c, &d.Hastened) }),
-		d.doubtedFieldsSection(), d.vintageSection(), d.historySection(), d.originSection(),
+		d.doubtedFieldsSection(), d.vintageSection(), d.historySection(), d.originSection(), d.hasIDsSection(), d.tombstonesSection(),
 		codec.Optional(tagEmptiedBy, d.emptiedBy != 0, func(c *codec.Codec) { codec.Number(c, &d.emptiedBy) }),
 	)
 	all = append(all, d.summarySections()...)
@@ -207,7 +207,7 @@ func (m *memory) sections() []codec.Section {
 		})
 	}),
 		reachedSection(&m.reached), keylessSection(&m.keyless), timeSection(tagV1Rollbacks, &m.resumed), extentSection(&m.extent), m.plainSection(), m.stalled.section(), m.claims.whole.section(tagClaims), m.claims.thinned.section(tagThinnedClaims),
-		m.forgotten.section(), m.forgotten.claimsSection(), m.claims.roomSection(), m.erased.section()}
+		m.forgotten.section(), m.forgotten.claimsSection(), m.claims.roomSection()}
 }
 
 func compareBlobs(a, b BlobID) int {

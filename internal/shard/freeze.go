@@ -10,20 +10,20 @@ import "github.com/lanternwatch/shardlog/internal/base/codec"
 const perReceipt, perBlock, perField, perClaimed = 72, 56, 3, 16
 
 // These are the same, apart from their texts and lists.
-const perDatasetState, perMemory, perAuditEntry, perCall, perSlice, perSliceItem = 32, 24, 24, 56, 64, 8
+const perDatasetState, perMemory, perAuditEntry, perCall, perSlice, perSliceItem, perTombstone = 32, 24, 24, 56, 64, 8, 80
 
 // SnapshotBytes estimates the size of a snapshot, without reading the long lists.
 // A log node keeps room on its disk by it, so it must count whatever tenants can pile up.
 func (m *Machine) SnapshotBytes() int {
 	bytes := m.listBytes() + perCall*m.calls.Len()
 	for id, mem := range m.memories {
-		bytes += perMemory + len(id.Name) + mem.forgotten.snapshotBytes() + perClaimed*mem.erased.count
+		bytes += perMemory + len(id.Name) + mem.forgotten.snapshotBytes()
 	}
 	for id, trail := range m.audits {
 		bytes += len(id.Name) + trail.bytes
 	}
 	for id, d := range m.catalog.datasets {
-		bytes += perDatasetState + len(id.Name) + d.Settings.textBytes() + d.summaryBytes()
+		bytes += perDatasetState + len(id.Name) + d.Settings.textBytes() + d.summaryBytes() + perTombstone*len(d.Tombstones())
 		for _, s := range d.Slices {
 			bytes += perSlice + perSliceItem*(len(s.Blocks)+len(s.Results))
 		}

@@ -29,8 +29,8 @@ type AskMetadata struct {
 	Key     Key
 
 	Metadata Metadata
-	Blocks   uint32
-	Accepts  bool // whether the shard takes batches with that Key
+	Blocks   uint32 // tombstones too, which keep the shard in the read set
+	Accepts  bool   // whether the shard takes batches with that Key
 }
 
 // AskFields asks which fields a shard knows: all of them, or those among Names.
@@ -155,7 +155,7 @@ func (q *AskMetadata) ask(c *codec.Codec) {
 
 func (q *AskMetadata) answer(m *Machine) {
 	d := m.catalog.lookup(q.Dataset)
-	q.Metadata, q.Blocks = d.Metadata, uint32(len(d.Blocks))
+	q.Metadata, q.Blocks = d.Metadata, uint32(len(d.Blocks)+len(d.Tombstones()))
 	q.Accepts = m.catalog.accepts(q.Dataset, d, q.Key)
 }
 

@@ -65,6 +65,14 @@ func (c *Catalog) brokenInvariant() string {
 		garbage[g.Blob] = true
 	}
 	for _, d := range c.datasets {
+		for _, t := range d.Tombstones() {
+			if garbage[t.Blob] {
+				return "no tombstone is garbage"
+			}
+			if t.IsWhole() && slices.ContainsFunc(d.Retired, func(r Retired) bool { return t.WholeSince <= r.At && r.At <= c.Floor }) {
+				return "no delete can count as erased while a tombstone may have its rows"
+			}
+		}
 		for _, b := range d.Blocks {
 			if garbage[b.Blob] || b.Vector != nil && garbage[b.Vector.Blob] {
 				return "no blob that a live block needs is garbage"

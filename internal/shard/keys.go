@@ -51,7 +51,6 @@ type memory struct {
 	claims heldClaims
 	// forgotten stands in for the receipts and claims that are gone.
 	forgotten forgotten
-	erased    erasedMarks
 
 	// extent, in the home, is the most shards that a rollback found the dataset on. Those past the read set may have deletes that the rest lost.
 	extent uint32
@@ -110,7 +109,6 @@ func (m *Machine) forgetKeys(id DatasetID, mem *memory, window time.Duration) {
 	if window > 0 {
 		mem.horizon = max(mem.horizon, m.horizon(mem, window))
 		mem.forgotten.forget(mem.horizon)
-		mem.erased.forget(func(g erasedGroup) bool { return g.deleted < m.catalog.Time.Add(-window) })
 		mem.batches.Forget(m.aged(mem, window))
 		m.sweepClaims(mem, m.horizon(mem, window))
 	}

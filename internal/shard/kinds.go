@@ -72,6 +72,7 @@ var kinds = [256]kindInfo{
 	95: record[Stall](logtypes.Adds),
 
 	101: record[NoteFinalized](logtypes.Reclaims),
+	102: record[StripTombstones](logtypes.Reclaims),
 
 	112: record[SaveSummary](logtypes.Adds),
 	113: record[CorrectSummaries](logtypes.Adds),
@@ -120,7 +121,6 @@ var kinds = [256]kindInfo{
 	183: question[AskSources](),
 	207: question[AskSamples](),
 	220: question[AskForgotten](),
-	221: question[AskErased](),
 	227: question[AskClaims](),
 	228: question[AskClaimRoom](),
 	229: question[AskRemovals](),

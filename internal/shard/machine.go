@@ -116,10 +116,17 @@ func uploadOf(record Record) (name BlobID, ok bool) {
 	case *Searched:
 		return r.Blob, r.Blob != BlobID{}
 	case *Compaction:
-		for _, u := range r.Outputs {
-			if !ok || u.Blob.Era < name.Era {
-				name, ok = u.Blob, true
-			}
+		return oldestBlob(slices.Concat(r.Outputs, r.Tombstones))
+	case *StripTombstones:
+		return oldestBlob(r.Outputs)
+	}
+	return name, ok
+}
+
+func oldestBlob(uploads []Upload) (name BlobID, ok bool) {
+	for _, u := range uploads {
+		if !ok || u.Blob.Era < name.Era {
+			name, ok = u.Blob, true
 		}
 	}
 	return name, ok
@@ -146,8 +153,6 @@ func (m *Machine) judge(record Record) Verdict {
 		return m.abortKey(r)
 	case *Claim:
 		return m.claim(r)
-	case *Compaction:
-		return m.compact(r)
 	case *FenceClaims:
 		m.fenceClaims(r)
 	case *NoteSurvivors:

@@ -59,6 +59,8 @@ type Data struct {
 	Vintage *Vintage
 	// Marks is set if the block has any: see forgotten.go. It needs cluster version 4.
 	Marks *MarkCheck
+	// HasIDs is as in Block. It needs cluster version 4.
+	HasIDs bool
 	// Finalized says that the writer knew cluster version 4 to be active. See finalized.go.
 	Finalized bool
 }
@@ -75,8 +77,8 @@ type Compaction struct {
 	Outputs []Upload
 	// ListVersion is as in Data.
 	ListVersion logtypes.Position
-	// Erased has marks of the inputs' rows that deletes hide: see erased_marks.go. Only cluster version 4 has any.
-	Erased []EventID
+	// Tombstones have the marks of the rows that recent deletes hide in the inputs: see tombstones.go. They need cluster version 4.
+	Tombstones []Upload
 }
 
 // Restamp says that no delete up to Stamp hides any row of these blocks, which

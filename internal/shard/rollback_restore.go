@@ -92,6 +92,7 @@ func (m *Machine) StartHistory(start logtypes.Position, r Restoration) {
 	for _, d := range c.datasets {
 		d.hidden, d.Slices = nil, nil // Retired stays, since an erasure also forgets the names of fields
 		d.forgetSummaries()
+		c.postponeErasure(d)
 		for i, b := range d.Blocks {
 			bare := *b
 			bare.Vector = nil // compactors search again
@@ -145,6 +146,11 @@ func (m *Machine) Rewind(now, witnessed logtypes.Time, all []*Machine) {
 			rewound := *b
 			back(&rewound.Added, &rewound.Vintage.Earliest, &rewound.Vintage.Latest, &rewound.Vintage.Arrived)
 			d.Blocks[i] = &rewound
+		}
+		for i, t := range d.Tombstones() {
+			rewound := *t
+			back(&rewound.Deleted)
+			d.Tombstones()[i] = &rewound
 		}
 		for i := range d.Retired {
 			back(&d.Retired[i].Time)

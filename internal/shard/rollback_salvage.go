@@ -99,6 +99,9 @@ func (d *Dataset) blobs() map[BlobID]bool {
 	for _, b := range d.Blocks {
 		blobs[b.Blob] = true
 	}
+	for _, t := range d.Tombstones() {
+		blobs[t.Blob] = true
+	}
 	return blobs
 }
 

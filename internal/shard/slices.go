@@ -166,14 +166,7 @@ func (c *Catalog) dropSlicesOf(d *Dataset, removed []*Block) {
 
 // dropOldSlices goes through the datasets in order, since the order of the garbage is part of the state.
 func (c *Catalog) dropOldSlices() {
-	var ids []DatasetID
-	for id, d := range c.datasets {
-		if len(d.Slices) > 0 {
-			ids = append(ids, id)
-		}
-	}
-	slices.SortFunc(ids, DatasetID.compare)
-	for _, id := range ids {
+	for _, id := range c.datasetsWith(func(d *Dataset) bool { return len(d.Slices) > 0 }) {
 		d := c.datasets[id]
 		if c.dropSlices(d, func(s *Slice) bool { return s.Until != 0 && s.Until <= c.Time }) {
 			c.commit(id, d)

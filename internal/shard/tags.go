@@ -48,6 +48,8 @@ const (
 	tagDoubtedBatches     codec.Tag = 47
 	tagCleared            codec.Tag = 48
 	tagSettingsVersion    codec.Tag = 50
+	tagHasIDs             codec.Tag = 51
+	tagTombstones         codec.Tag = 52
 	tagSets               codec.Tag = 60
 	tagConfirms           codec.Tag = 61
 	tagByDataset          codec.Tag = 70
@@ -111,5 +113,4 @@ const (
 	tagForgottenClaims codec.Tag = 242
 	tagClaimRoom       codec.Tag = 243
 	tagEventTimes      codec.Tag = 244
-	tagErasedMarks     codec.Tag = 245
 )

@@ -130,7 +130,7 @@ func (c *Client) claimEvents(ctx context.Context, id shard.DatasetID, to logtype
 			for j := range record.Batches { // An earlier epoch's lookup proves nothing.
 				record.Batches[j].Mark.LookedUp = record.Batches[j].Mark.LookedUp && part.Epoch == record.Marks.Epoch
 			}
-			record.Marks = &shard.MarkCheck{Epoch: part.Epoch, Claimed: last, Change: route.Change}
+			record.Marks, record.HasIDs = &shard.MarkCheck{Epoch: part.Epoch, Claimed: last, Change: route.Change}, true
 		}
 	}
 	if len(doubted) == 0 {

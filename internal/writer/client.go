@@ -54,6 +54,8 @@ type Config struct {
 	FilterBytes int64
 	// OnLookup, if set, is called for each lookup in the blocks.
 	OnLookup func()
+	// OnTombstone, if set, is told how many marks a lookup has found in a tombstone.
+	OnTombstone func(marks int)
 }
 
 // Client is safe for concurrent use.
@@ -93,6 +95,9 @@ func New(cfg Config) *Client {
 	}
 	if cfg.FilterBytes == 0 {
 		cfg.FilterBytes = defaultFilterBytes
+	}
+	if cfg.OnTombstone == nil {
+		cfg.OnTombstone = func(int) {}
 	}
 	if cfg.OnLookup == nil {
 		cfg.OnLookup = func() {}

@@ -218,7 +218,8 @@ func (f *fateFinder) settleByMarks(ctx context.Context, search *markSearch, rows
 	for _, row := range rows {
 		distinct[row.id] = true
 	}
-	if err := f.lookForIDs(ctx, f.id, search, len(distinct), likely...); err != nil {
+	search.areIDs = true
+	if err := f.lookForMarks(ctx, f.id, search, len(distinct), likely...); err != nil {
 		return err
 	}
 	for _, row := range rows {

@@ -161,7 +161,7 @@ func (c *Client) lookForEvents(ctx context.Context, id shard.DatasetID, b *Block
 	if err != nil {
 		return nil, err
 	}
-	search := markSearch{arrivals: forgottenArrivals(home)}
+	search := markSearch{arrivals: forgottenArrivals(home), areIDs: true}
 	err = b.eachMark(func(m timedMark, isTimeless bool) {
 		switch {
 		case slices.Contains(b.Marks, m.mark):
@@ -180,7 +180,7 @@ func (c *Client) lookForEvents(ctx context.Context, id shard.DatasetID, b *Block
 	if err := c.fenceClaims(ctx, id, home.Epoch, needed, max(needed, min(home.FenceAhead, record.Marks.Claimed-1))); err != nil {
 		return nil, errCannotCheck(err)
 	}
-	if err := c.lookForIDs(ctx, id, &search, sought); err != nil {
+	if err := c.lookForMarks(ctx, id, &search, sought); err != nil {
 		return nil, err
 	}
 	var conflicts []shard.Conflict

@@ -27,6 +27,8 @@ const (
 	pickedBytes = 8 << 20
 )
 
+var errMarksLost = errors.New("events of those times were deleted within the key window, and what identified them could not be kept")
+
 // errCannotCheck is the answer to a batch whose lookup has failed.
 func errCannotCheck(cause error) error {
 	return apierr.New(apierr.Unavailable, "some of the events may be saved already, and the cluster can't check that at present: send them again: %v", cause)
@@ -38,10 +40,15 @@ type storedBlock struct {
 	in       *shard.Dataset
 	shard    logtypes.Shard
 	position logtypes.Position
+	// tombstone is nil for a live block. Otherwise Block has only its Upload, and all rows are of deleted events.
+	tombstone *shard.Tombstone
 }
 
 func (b storedBlock) times() shard.TimeRange {
-	return shard.TimeRange{First: int64(b.MinTime), Last: int64(b.MaxTime)}
+	if b.tombstone != nil {
+		return b.tombstone.Times
+	}
+	return b.Times()
 }
 
 // A blockSearch is one kind of lookup.
@@ -85,17 +92,28 @@ func (c *Client) searchBlocks(ctx context.Context, id shard.DatasetID, search bl
 	return nil
 }
 
-// listBlocks returns those of some shards' blocks that meet a range of times. With an error, it has the other shards'.
+// listBlocks returns those of some shards' blocks and tombstones that meet a range of times. With an error, it has the other shards'.
 func (c *Client) listBlocks(ctx context.Context, id shard.DatasetID, home shard.Settings, shards []logtypes.Shard, times shard.TimeRange) ([]storedBlock, error) {
 	lists := make([][]storedBlock, len(shards))
 	err := ForEach(shards, func(i int, at logtypes.Shard) error {
 		q := shard.AskBlocks{Dataset: id, First: times.First, Last: times.Last}
 		position, err := shard.Ask(ctx, c.Log, at, &q)
-		if err != nil || q.Found.Settings.Generation < home.Generation { // A replacement has taken these, and the shard has yet to hear.
+		if err != nil {
 			return err
 		}
+		now, tombstones := c.LogTime(), q.Found.Tombstones()
+		isReplaced := q.Found.Settings.Generation < home.Generation // and the shard has yet to hear
 		for _, b := range slices.Backward(q.Found.Blocks) {
-			lists[i] = append(lists[i], storedBlock{b, &q.Found, at, position})
+			if !isReplaced {
+				lists[i] = append(lists[i], storedBlock{b, &q.Found, at, position, nil})
+			} else if b.HasIDs {
+				tombstones = append(tombstones, b.AsTombstone(position, now))
+			}
+		}
+		for _, t := range tombstones {
+			if t.Deleted >= now.Add(-c.KeyWindow) {
+				lists[i] = append(lists[i], storedBlock{&shard.Block{Upload: t.Upload}, &q.Found, at, position, t})
+			}
 		}
 		return nil
 	})
@@ -110,6 +128,9 @@ type openBlock struct {
 }
 
 func (c *Client) openBlock(ctx context.Context, b storedBlock) (*openBlock, error) {
+	if b.Blob.IsUnstored() {
+		return nil, errMarksLost
+	}
 	get := func(offset, length int64) ([]byte, error) {
 		return c.Blobs.Get(ctx, b.Blob.Name(b.shard), offset, length)
 	}

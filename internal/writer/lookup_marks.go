@@ -18,6 +18,8 @@ type markSearch struct {
 	timed    []timedMark
 	timeless []block.Mark
 	arrivals shard.TimeRange
+	// areIDs is set for the marks of events with ids, which are looked for in tombstones too.
+	areIDs bool
 
 	client *Client
 	tenant shard.TenantID
@@ -97,8 +99,9 @@ func (c candidates) passing(filter *block.MarkFilter) (left candidates) {
 }
 
 // rowsIn returns the spans of a block in which they would be, and counts their rows.
-func (c candidates) rowsIn(h *block.Header) (spans []block.Span, rows int) {
-	if len(c.timeless) > 0 {
+func (c candidates) rowsIn(b *openBlock) (spans []block.Span, rows int) {
+	h := b.header
+	if len(c.timeless) > 0 || b.tombstone != nil && !b.tombstone.IsWhole() {
 		return []block.Span{h.All()}, h.Rows
 	}
 	for _, m := range c.timed {
@@ -121,11 +124,11 @@ func (s *markSearch) plan(b storedBlock) func(context.Context) error {
 	if s.arrivals.First <= times.Last && times.First <= s.arrivals.Last {
 		sought.timeless = s.timeless
 	}
-	if sought.isEmpty() || s.isDone() {
+	if sought.isEmpty() || b.tombstone != nil && !s.areIDs || s.isDone() {
 		return nil
 	}
 	known := s.client.filters.get(b)
-	s.noteUnmarked(known.hasUnmarked)
+	s.noteUnmarked(b, known.hasUnmarked)
 	sought = sought.passing(known.filter)
 	if sought.isEmpty() {
 		return nil
@@ -133,8 +136,8 @@ func (s *markSearch) plan(b storedBlock) func(context.Context) error {
 	return func(ctx context.Context) error { return s.search(ctx, b, sought) }
 }
 
-func (s *markSearch) noteUnmarked(met bool) {
-	if met {
+func (s *markSearch) noteUnmarked(b storedBlock, met bool) {
+	if met && b.tombstone == nil {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		s.metUnmarked = true
@@ -146,8 +149,8 @@ func (s *markSearch) search(ctx context.Context, stored storedBlock, sought cand
 	if err != nil {
 		return err
 	}
-	s.noteUnmarked(b.header.MarkedRows() < b.header.Rows)
-	_, rows := sought.rowsIn(b.header)
+	s.noteUnmarked(stored, b.header.MarkedRows() < b.header.Rows)
+	_, rows := sought.rowsIn(b)
 	filter, err := s.client.filterFor(ctx, s.tenant, b, rows)
 	sought = sought.passing(filter)
 	if err != nil || sought.isEmpty() {
@@ -156,6 +159,11 @@ func (s *markSearch) search(ctx context.Context, stored storedBlock, sought cand
 	rowsFound, marks, err := s.findRows(ctx, b, sought)
 	if err != nil {
 		return err
+	}
+	if b.tombstone != nil {
+		s.client.OnTombstone(len(marks))
+		s.note(stored, marks, slices.Repeat([]presence{justDeleted}, len(marks)))
+		return nil
 	}
 	if !b.mayHideRows() {
 		s.note(stored, marks, slices.Repeat([]presence{visible}, len(marks)))
@@ -177,7 +185,7 @@ func (s *markSearch) findRows(ctx context.Context, b *openBlock, sought candidat
 	for _, m := range sought.timeless {
 		isSought[m] = true
 	}
-	spans, toRead := sought.rowsIn(b.header)
+	spans, toRead := sought.rowsIn(b)
 	done, err := s.client.awaitTurn(ctx, s.tenant, toRead)
 	if err != nil {
 		return nil, nil, err
@@ -207,40 +215,4 @@ func (s *markSearch) note(b storedBlock, marks []block.Mark, presences []presenc
 			}
 		}
 	}
-}
-
-// lookForIDs is lookForMarks for the marks of events with ids. It also finds those whose rows were erased after a recent delete.
-func (c *Client) lookForIDs(ctx context.Context, id shard.DatasetID, s *markSearch, distinct int, likely ...logtypes.Shard) error {
-	if err := c.lookForMarks(ctx, id, s, distinct, likely...); err != nil || s.isDone() || !c.WritesMarks() {
-		return err
-	}
-	home, err := c.Metadata(ctx, id)
-	if err != nil {
-		return errCannotCheck(err)
-	}
-	// A shard is asked after its blocks were listed, so a compaction in between hides nothing.
-	err = ForEach(c.Layout.ReadSet(id, max(home.Span, 1)), func(_ int, at logtypes.Shard) error {
-		probe := shard.AskErased{Dataset: id, Since: c.LogTime().Add(-c.KeyWindow), LastDrop: home.Settings.LastDrop}
-		if _, err := shard.Ask(ctx, c.Log, at, &probe); err != nil || !probe.HasAny {
-			return err
-		}
-		all := slices.Clone(s.timeless)
-		for _, m := range s.timed {
-			all = append(all, m.mark)
-		}
-		for marks := range slices.Chunk(all, shard.MaxClaimed) {
-			q := probe
-			q.Marks = marks
-			position, err := shard.Ask(ctx, c.Log, at, &q)
-			if err != nil {
-				return err
-			}
-			s.note(storedBlock{shard: at, position: position}, q.Erased, slices.Repeat([]presence{justDeleted}, len(q.Erased)))
-		}
-		return nil
-	})
-	if err != nil {
-		return errCannotCheck(err)
-	}
-	return nil
 }

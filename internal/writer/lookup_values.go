@@ -101,7 +101,7 @@ func (s *valueSearch) meets(r shard.TimeRange) bool {
 }
 
 func (s *valueSearch) plan(b storedBlock) func(context.Context) error {
-	if !s.meets(b.times()) {
+	if b.tombstone != nil || !s.meets(b.times()) {
 		return nil
 	}
 	known := s.client.filters.get(b)

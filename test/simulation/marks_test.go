@@ -134,7 +134,7 @@ func (r *resender) ship(d *dice, s shipment) {
 	for _, n := range s.events { // The times are out of order, so that new events meet those of forgotten ones.
 		fmt.Fprintf(&body, "{\"time\":%d,\"id\":%d,\"uid\":\"%[2]d\"}\n", time.Date(1999, 1, 1, 0, 0, n+n*7919%100, 0, time.UTC).UnixNano(), n)
 	}
-	key, identity := fmt.Sprint(s), ingest.EventIdentity{}
+	key, identity := fmt.Sprintf("%.128s", fmt.Sprint(s)), ingest.EventIdentity{}
 	if s.withIDs {
 		identity.Field = "uid"
 	}
@@ -283,8 +283,8 @@ func (r *resender) check(d *dice) bool {
 	return true
 }
 
-// KN8. No fault is needed.
-func TestADeletedEventStaysDeletedAfterItsClaimAndItsRowAreGone(t *testing.T) {
+// withHealthyResender has little room for claims, a key window of an hour and no faults.
+func withHealthyResender(t *testing.T, test func(*testing.T, *resender, *dice)) {
 	simtime.Test(t, func(t *testing.T) {
 		all, d := &totals{counts: map[string]float64{}}, newDice(0, 0)
 		r := &resender{world: newWorld(t, 0, all, shard.NewLedger(fewClaimsBytes))}
@@ -295,6 +295,14 @@ func TestADeletedEventStaysDeletedAfterItsClaimAndItsRowAreGone(t *testing.T) {
 		defer nodes.Wait()
 		defer stop()
 		r.startNodes(ctx, 1, &nodes)
+		test(t, r, d)
+	})
+}
+
+// KN8. No fault is needed.
+func TestADeletedEventStaysDeletedAfterItsClaimAndItsRowAreGone(t *testing.T) {
+	withHealthyResender(t, func(t *testing.T, r *resender, d *dice) {
+		ctx, all := t.Context(), r.totals
 		r.ship(d, shipment{[]int{deletedEvery, 6}, true})
 		if _, err := r.ingest[0].Delete(ctx, tenant, ingest.Deletion{Dataset: name, Where: fmt.Sprint("id = ", deletedEvery)}); err != nil {
 			t.Fatal(err)
@@ -316,6 +324,50 @@ func TestADeletedEventStaysDeletedAfterItsClaimAndItsRowAreGone(t *testing.T) {
 		r.ship(d, shipment{[]int{deletedEvery, 8}, true})
 		if all.counts["told of a delete"] != 1 {
 			t.Error("after a drop, the event is still taken for deleted")
+		}
+	})
+}
+
+// KN8. A shard once kept the marks of at most 65,536 erased rows.
+func TestNoNumberOfErasedEventsComesBack(t *testing.T) {
+	const perRequest, deleted = 7000, 10 * 7000
+	withHealthyResender(t, func(t *testing.T, r *resender, d *dice) {
+		for first := 0; first < deleted; first += perRequest {
+			s := shipment{withIDs: true}
+			for n := first; n < first+perRequest; n++ {
+				s.events = append(s.events, n*deletedEvery)
+			}
+			r.ship(d, s)
+		}
+		time.Sleep(time.Minute)
+		r.ship(d, shipment{[]int{1}, true}) // The other claims lose their room.
+		if _, err := r.ingest[0].Delete(t.Context(), tenant, ingest.Deletion{Dataset: name, Where: "id <> 1"}); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(2 * time.Minute)
+		r.ship(d, shipment{[]int{0, 2, (deleted - 1) * deletedEvery}, true})
+		if told := r.totals.counts["told of a delete"]; told != 2 || !r.check(d) {
+			t.Errorf("%v of 2 resent events were told of the delete", told)
+		}
+	})
+}
+
+// The erasure of both deletes comes within the key window of the second.
+func TestAnEventThatWasDeletedLongAgoIsSavedAnewBesideARecentDelete(t *testing.T) {
+	withHealthyResender(t, func(t *testing.T, r *resender, d *dice) {
+		remove := func(where string) {
+			if _, err := r.ingest[0].Delete(t.Context(), tenant, ingest.Deletion{Dataset: name, Where: where}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		r.ship(d, shipment{[]int{5, 10, 15, 20, 25, 30, 35, 40}, true})
+		remove("id = 5")
+		time.Sleep(70 * time.Minute)
+		remove("id < 35")
+		time.Sleep(2 * time.Minute)
+		r.ship(d, shipment{[]int{5, 10}, true})
+		if told := r.totals.counts["told of a delete"]; told != 1 {
+			t.Errorf("%v resent events were told of a delete, want 1", told)
 		}
 	})
 }

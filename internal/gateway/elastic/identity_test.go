@@ -96,6 +96,9 @@ func (f *fleet) rows() (all []block.Row) {
 		m := shard.NewMachine(fleetLayout, s)
 		must(m.Restore(q.Snapshot))
 		for _, upload := range m.LiveBlocks() {
+			if isTombstone(m.Catalog(), upload.Blob) {
+				continue
+			}
 			data, err := f.blobs.Get(f.t.Context(), upload.Blob.Name(s), 0, int64(upload.Bytes))
 			must(err)
 			b, err := block.Open(data)

@@ -49,8 +49,7 @@ func (f *fleet) deleteWhere(node *ledger, where string) {
 
 // erase does the work of a compactor and of retention in the home, whose deletes take the rows that taken picks. It returns the new block's name.
 func (f *fleet) erase(taken func(block.Row) bool) string {
-	ctx, c := f.t.Context(), writer.New(writer.Config{Log: f.logs, Blobs: f.blobs, Layout: fleetLayout})
-	add := func(r shard.Record) writer.Result { return orPanic(c.Append(ctx, homeOfD, r)) }
+	ctx, c := f.t.Context(), f.client()
 	all := shard.AskBlocks{Dataset: datasetD, Last: int64(shard.Always.To)}
 	stamp := orPanic(shard.Ask(ctx, f.logs, homeOfD, &all))
 	var inputs []block.MergeInput
@@ -74,21 +73,29 @@ func (f *fleet) erase(taken func(block.Row) bool) string {
 	merged.Upload.Blob, merged.Upload.Bytes = orPanic(c.NewBlob(ctx, homeOfD, 0)), uint32(len(merged.Bytes))
 	name := merged.Upload.Blob.Name(homeOfD)
 	orPanic(0, f.blobs.Put(ctx, name, merged.Bytes))
-	merge := &shard.Compaction{Dataset: datasetD, Stamp: stamp, Outputs: []shard.Upload{merged.Upload}, Erased: erased}
+	merge := &shard.Compaction{Dataset: datasetD, Stamp: stamp, Outputs: []shard.Upload{merged.Upload}, Tombstones: orPanic(c.PutTombstones(ctx, datasetD, homeOfD, erased))}
 	for _, b := range all.Found.Blocks {
 		merge.Inputs = append(merge.Inputs, b.ID)
 	}
-	through := add(merge).Position
-	for range 2 {
-		mark := add(&shard.Mark{})
-		add(&shard.Checkpoint{At: mark.Position, Digest: mark.Digest, Blob: orPanic(c.NewBlob(ctx, homeOfD, 0))})
-	}
-	add(&shard.Release{Grace: time.Hour})
-	add(&shard.Collected{Through: through})
+	orPanic(c.Append(ctx, homeOfD, merge))
+	f.collect(homeOfD)
 	if left := orPanic(dataset.New(c).Unerased(ctx, datasetD)); len(left) > 0 {
 		f.t.Fatalf("%v are not erased", left)
 	}
 	return name
+}
+
+// collect tells a shard that all of its garbage so far is erased.
+func (f *fleet) collect(s logtypes.Shard) {
+	ctx, c := f.t.Context(), f.client()
+	add := func(r shard.Record) writer.Result { return orPanic(c.Append(ctx, s, r)) }
+	through := orPanic(f.logs.Committed(ctx, s))
+	for range 2 {
+		mark := add(&shard.Mark{})
+		add(&shard.Checkpoint{At: mark.Position, Digest: mark.Digest, Blob: orPanic(c.NewBlob(ctx, s, 0))})
+	}
+	add(&shard.Release{Grace: time.Hour})
+	add(&shard.Collected{Through: through})
 }
 
 func hasID(n int64) func(block.Row) bool {

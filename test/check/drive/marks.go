@@ -16,8 +16,6 @@ import (
 // The feature history.Marks keeps its events in a dataset beside its lane's, since they are judged without receipts.
 // Events with ids come again in other company, and keyed batches without ids come again as they were, however late.
 
-const resentDataset = "resent"
-
 // A shipment is one request's events. Either all have ids or none has.
 type shipment struct {
 	events  []int
@@ -30,6 +28,7 @@ type resender struct {
 	lastEvent int
 	// exists is set once the dataset has taken a shipment.
 	exists bool
+	trials [removalsAtOnce]removalTrial
 }
 
 func (r *resender) newEvents(n int) (events []int) {
@@ -74,7 +73,8 @@ func (d *Driver) resendingClients(withWriters bool) []client {
 	}
 	return append(clients,
 		sometimes(100*time.Millisecond, 16, d.shipNew), sometimes(400*time.Millisecond, 8, d.regroup), sometimes(400*time.Millisecond, 8, d.shipAgain),
-		sometimes(8*time.Second, 1, d.deleteResent), sometimes(5*time.Second, 1, d.resizeResent))
+		sometimes(8*time.Second, 1, d.deleteResent), sometimes(5*time.Second, 1, d.resizeResent),
+		sometimes(50*time.Millisecond, removalsAtOnce, d.stepRemoval))
 }
 
 func (d *Driver) shipNew(rng *rand.Rand, l *lane) {
@@ -100,12 +100,19 @@ func (d *Driver) regroup(rng *rand.Rand, l *lane) {
 	}
 }
 
-func (d *Driver) toResent(rng *rand.Rand, l *lane, method, suffix string, body any) request {
-	return request{node: d.ingestNode(rng), method: method, path: "/v1/datasets/" + resentDataset + suffix, token: l.token, body: body, timeout: anyTimeout(rng)}
+func (d *Driver) toDataset(rng *rand.Rand, l *lane, name, method, suffix string, body any) request {
+	return request{node: d.ingestNode(rng), method: method, path: "/v1/datasets/" + name + suffix, token: l.token, body: body, timeout: anyTimeout(rng)}
 }
 
 // ship tries once. What fails may come again at any time.
 func (d *Driver) ship(rng *rand.Rand, l *lane, s shipment) {
+	saved := d.shipTo(rng, l, history.ResentDataset, s)
+	l.resender.mu.Lock()
+	defer l.resender.mu.Unlock()
+	l.resender.exists = l.resender.exists || saved
+}
+
+func (d *Driver) shipTo(rng *rand.Rand, l *lane, name string, s shipment) (ok bool) {
 	var body []byte
 	for _, n := range s.events {
 		if s.withIDs {
@@ -113,11 +120,11 @@ func (d *Driver) ship(rng *rand.Rand, l *lane, s shipment) {
 		}
 		body = fmt.Appendf(body, "{\"time\":%q,\"n\":%d}\n", time.Date(2020, 1, 1, 0, 0, n+n*7919%100, 0, time.UTC).Format(time.RFC3339), n)
 	}
-	r := d.toResent(rng, l, "POST", "/events", body)
+	r := d.toDataset(rng, l, name, "POST", "/events", body)
 	r.header = map[string]string{"Content-Type": "application/x-ndjson", "Idempotency-Key": fmt.Sprint("shipment-", s.events[0])}
-	op := history.Op{Kind: history.Resending, Dataset: l.index, Resend: &history.Resend{Sent: s.events}}
+	op := history.Op{Kind: history.Resending, Dataset: l.index, Resend: &history.Resend{In: name, Sent: s.events}}
 	if s.withIDs {
-		op.Protocol, r.path, r.header["Idempotency-Key"] = history.Bulk, "/"+resentDataset+"/_bulk", ""
+		op.Protocol, r.path, r.header["Idempotency-Key"] = history.Bulk, "/"+name+"/_bulk", ""
 	}
 	var reply struct{ Items []json.RawMessage }
 	d.call(&op, r, &reply)
@@ -130,33 +137,39 @@ func (d *Driver) ship(rng *rand.Rand, l *lane, s shipment) {
 		op.Status, op.Message = http.StatusInternalServerError, fmt.Sprintf("the reply has %d items", len(reply.Items))
 	}
 	d.record.Add(&op)
-	l.resender.mu.Lock()
-	defer l.resender.mu.Unlock()
-	l.resender.exists = l.resender.exists || op.OK()
+	return op.OK()
 }
 
 func (d *Driver) deleteResent(rng *rand.Rand, l *lane) {
 	if last, exists := l.resender.state(); exists {
-		op := history.Op{Kind: history.Resending, Dataset: l.index, Resend: &history.Resend{DeletesBelow: 1 + rng.IntN(last)}}
+		op := history.Op{Kind: history.Resending, Dataset: l.index, Resend: &history.Resend{In: history.ResentDataset, DeletesBelow: 1 + rng.IntN(last)}}
 		where := fmt.Sprintf("n %% %d = 0 AND n < %d", history.DeletedEvery, op.Resend.DeletesBelow)
-		d.call(&op, d.toResent(rng, l, "POST", "/deletes", map[string]string{"where": where}), nil)
+		d.call(&op, d.toDataset(rng, l, history.ResentDataset, "POST", "/deletes", map[string]string{"where": where}), nil)
 		d.record.Add(&op)
 	}
 }
 
 func (d *Driver) resizeResent(rng *rand.Rand, l *lane) {
-	op := history.Op{Kind: history.Resending, Dataset: l.index, Resend: &history.Resend{}}
-	d.call(&op, d.toResent(rng, l, "PUT", "", history.Settings{Partitions: oneOf(rng, 1, 2, 4, 8)}), nil)
+	d.resizeIn(rng, l, history.ResentDataset, oneOf(rng, 1, 2, 4, 8))
+}
+
+func (d *Driver) resizeIn(rng *rand.Rand, l *lane, name string, partitions int) (ok bool) {
+	op := history.Op{Kind: history.Resending, Dataset: l.index, Resend: &history.Resend{In: name}}
+	d.call(&op, d.toDataset(rng, l, name, "PUT", "", history.Settings{Partitions: partitions}), nil)
 	d.record.Add(&op)
+	return op.OK()
 }
 
 func (d *Driver) countResent(rng *rand.Rand, l *lane) {
-	if _, exists := l.resender.state(); !exists {
-		return
+	if _, exists := l.resender.state(); exists {
+		d.countIn(rng, l, history.ResentDataset)
 	}
-	op := history.Op{Kind: history.Resending, Dataset: l.index, Resend: &history.Resend{IsRead: true}}
+}
+
+func (d *Driver) countIn(rng *rand.Rand, l *lane, name string) {
+	op := history.Op{Kind: history.Resending, Dataset: l.index, Resend: &history.Resend{In: name, IsRead: true}}
 	var answer struct{ Rows [][2]int }
-	body := map[string]string{"sql": "SELECT n, count(*) FROM " + resentDataset + " GROUP BY n ORDER BY n"}
+	body := map[string]string{"sql": "SELECT n, count(*) FROM " + name + " GROUP BY n ORDER BY n"}
 	d.call(&op, request{node: d.queryNode(rng), method: "POST", path: "/v1/query", token: l.token, body: body, timeout: 4 * time.Second}, &answer)
 	for _, row := range answer.Rows {
 		op.Resend.Found = append(op.Resend.Found, slices.Repeat(row[:1], row[1])...)

@@ -39,14 +39,23 @@ type TailedEvent struct {
 
 // A Resend is one call about the events of the feature Marks. Each has a number, and a time of its own.
 type Resend struct {
+	// In names the dataset.
+	In string
 	// Sent are a write's events, and Refused those of them that it was told may have been deleted.
 	Sent, Refused []int `json:",omitempty"`
 	// DeletesBelow is set in a delete. That takes the events below it for which MayBeDeleted holds.
+	// Outside ResentDataset it may be a replacement, and takes at least the even ones.
 	DeletesBelow int `json:",omitzero"`
 	// IsRead says that the call counted the events. Found has each as often as it is there.
 	IsRead bool  `json:",omitzero"`
 	Found  []int `json:",omitempty"`
 }
+
+// ResentDataset is the one that lasts for the whole run.
+const ResentDataset = "resent"
+
+// KeyMargin is how long a key outlives its window in a cluster that is not slow: two lives of a request, and the error of clocks.
+const KeyMargin = 36 * time.Second
 
 // DeletedEvery is the distance between the events that a Resend's delete may take.
 const DeletedEvery = 5

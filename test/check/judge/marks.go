@@ -3,17 +3,22 @@ package judge
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/lanternwatch/shardlog/test/check/history"
 )
 
-// keyMargin is how long a key outlives its window in a cluster that is not slow: two lives of a request, and the error of clocks.
-const keyMargin = 36 * time.Second
-
 // checkMarks checks that no resent event counts twice, and that each is there once it is acknowledged, unless a delete may have taken it.
 func (v *Verdict) checkMarks() {
-	calls := slices.DeleteFunc(slices.Clone(v.ops), func(op *history.Op) bool { return op.Resend == nil })
+	byDataset := map[string][]*history.Op{}
+	for _, op := range v.ops {
+		if op.Resend != nil {
+			byDataset[op.Resend.In] = append(byDataset[op.Resend.In], op)
+		}
+	}
+	calls := byDataset[history.ResentDataset]
+	delete(byDataset, history.ResentDataset)
+	v.checkRemovals(byDataset)
+
 	deletes := slices.DeleteFunc(slices.Clone(calls), func(op *history.Op) bool { return op.Resend.DeletesBelow == 0 || op.Refused() })
 	mayBeGone := func(event int, by history.Time) bool {
 		return history.MayBeDeleted(event) &&
@@ -31,7 +36,7 @@ func (v *Verdict) checkMarks() {
 				told++
 			case op.OK() && (first == nil || op.Returned < first.Returned):
 				firstAck[event] = op
-			case op.OK() && op.Sent > max(first.Returned, lastSent[event]).Add(v.keyWindow+keyMargin):
+			case op.OK() && op.Sent > max(first.Returned, lastSent[event]).Add(v.keyWindow+history.KeyMargin):
 				forgotten[op.Protocol]++
 			}
 			lastSent[event] = op.Sent

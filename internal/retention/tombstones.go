@@ -1,0 +1,69 @@
+package retention
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/worker"
+	"github.com/lanternwatch/shardlog/internal/writer"
+)
+
+const (
+	// maxStripped bounds the tombstones that one record strips.
+	maxStripped = 256
+	// strippedRowBytes is about the memory that a row takes meanwhile. Building a block of marks takes buildBytes more.
+	strippedRowBytes, buildBytes = 64, 128 * writer.TombstoneMarks
+)
+
+// wholeTombstones counts those of a shard, and returns when the first was deleted.
+func wholeTombstones(v worker.View) (count int, since logtypes.Time) {
+	since = never
+	for _, d := range v.Datasets {
+		for _, t := range d.Tombstones() {
+			if t.IsWhole() {
+				count, since = count+1, min(since, t.Deleted)
+			}
+		}
+	}
+	return count, since
+}
+
+// stripTombstones leaves only the marks of blocks that were removed unread. Until then they take room, and hold up their
+// deletes' erasure. A group that fails does not shield the others, and what a chore has no time for is left to the next.
+func (n *Node) stripTombstones(ctx context.Context, v worker.View) (failure error) {
+	began := time.Now()
+	for _, d := range v.Datasets {
+		whole := slices.DeleteFunc(slices.Clone(d.Tombstones()), func(t *shard.Tombstone) bool { return !t.IsWhole() })
+		for len(whole) > 0 && ctx.Err() == nil && (failure != nil || time.Since(began) < choreLimit/2) {
+			count, rows := firstGroup(whole)
+			failure = errors.Join(failure, n.strip(ctx, v.Shard, d.ID, whole[:count], rows))
+			whole = whole[count:]
+		}
+	}
+	return failure
+}
+
+// firstGroup counts the tombstones that are stripped together with the first, and their rows. They end together, so they are of one record.
+func firstGroup(whole []*shard.Tombstone) (count int, rows int64) {
+	for ; count < min(len(whole), maxStripped) && rows < writer.TombstoneMarks && whole[count].WholeSince == whole[0].WholeSince; count++ {
+		rows += int64(whole[count].Rows)
+	}
+	return count, rows
+}
+
+func (n *Node) strip(ctx context.Context, s logtypes.Shard, id shard.DatasetID, group []*shard.Tombstone, rows int64) error {
+	weight := min(rows*strippedRowBytes+buildBytes, n.imageBytes)
+	if err := n.images.Acquire(ctx, weight); err != nil {
+		return err
+	}
+	defer n.images.Release(weight)
+	last, err := n.client.StripTombstones(ctx, id, s, group)
+	if err == nil {
+		n.stripped.Add(float64(len(group)))
+	}
+	return errors.Join(err, n.worker.Reader.Await(ctx, s, last))
+}

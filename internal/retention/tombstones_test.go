@@ -1,0 +1,118 @@
+package retention
+
+import (
+	"bytes"
+	"context"
+	"testing"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/simtime"
+	"github.com/lanternwatch/shardlog/internal/blob"
+	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
+	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/dataset"
+	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/writer"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// deleteIDs adds a block of so many events with ids, and has a delete remove it unread. It returns the block's name.
+func (s *oneShard) deleteIDs(rows int) string {
+	var b block.Builder
+	secret := must(b.Field([]byte("secret")))
+	for row := range rows {
+		secret.AddText(uint32(row), []byte("ada"))
+		b.EndRow(int64(1000 + row))
+		b.AddMark(row, block.Mark{0xff, byte(row), byte(row >> 8), byte(row >> 16)})
+	}
+	data := must(b.Encode(block.Fast))
+	upload := shard.Upload{
+		Blob: must(s.writer.NewBlock(s.Context(), s.id, 0, 0)), Rows: uint32(rows), Bytes: uint32(len(data)),
+		HeaderBytes: uint32(must(block.HeaderBytes(data))), MinTime: 1000, MaxTime: 1_000_000,
+	}
+	must(0, s.store.Put(s.Context(), upload.Blob.Name(0), data))
+	must(s.writer.Append(s.Context(), 0, &shard.Data{Dataset: s.id, Batches: []shard.Batch{{}}, Block: upload, KeyWindow: time.Hour, HasIDs: true}))
+	must(s.writer.Append(s.Context(), 0, &shard.Delete{Dataset: s.id, Where: "true", Covers: shard.Always, Meaning: shard.Meaning{Dialect: 1}}))
+	return upload.Blob.Name(0)
+}
+
+func (s *oneShard) tombstones() []*shard.Tombstone {
+	q := shard.AskBlocks{Dataset: s.id, First: shard.AllTimes.First, Last: shard.AllTimes.Last}
+	must(shard.Ask(s.Context(), s.config.Log, 0, &q))
+	return q.Found.Tombstones()
+}
+
+func (s *oneShard) isErased() bool {
+	return len(must(dataset.New(s.writer).Unerased(s.Context(), s.id))) == 0
+}
+
+// KN8.
+func TestOnlyTheMarksOfADeletedBlockOutlastItsErasure(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		const rows = writer.TombstoneMarks + 10
+		s := newOneShard(t, nil)
+		defer s.startWorker()()
+		s.mustCollect(s.deleteIDs(rows), 5*time.Minute)
+		if !s.isErased() {
+			t.Error("the delete is still listed")
+		}
+		time.Sleep(50 * time.Minute) // Orphans are searched for meanwhile.
+		marks, kept := 0, s.tombstones()
+		for _, tombstone := range kept {
+			b := must(block.Open(must(s.store.Get(t.Context(), tombstone.Blob.Name(0), 0, blob.ToEnd))))
+			marks += b.MarkedRows()
+			if b.NumColumns() != 1 || b.MaxTime != 0 || bytes.Contains(b.Data(), []byte("secret")) {
+				t.Errorf("a tombstone has %d columns, and times up to %d", b.NumColumns(), b.MaxTime)
+			}
+		}
+		if marks != rows {
+			t.Errorf("%d marks are kept, want %d", marks, rows)
+		}
+		time.Sleep(20 * time.Minute)
+		for _, tombstone := range kept {
+			s.mustCollect(tombstone.Blob.Name(0), 0)
+		}
+	})
+}
+
+func TestADeleteIsListedUntilItsTombstonesAreStripped(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		s := newOneShard(t, nil)
+		whole := s.deleteIDs(10)
+		s.store.SetHook(func(_ context.Context, op blobtest.Op, name string) error {
+			if op == blobtest.Get && name == whole {
+				return blob.ErrUnavailable
+			}
+			return nil
+		})
+		defer s.startWorker()()
+		time.Sleep(5 * time.Minute)
+		if s.isErased() {
+			t.Error("the delete counts as erased while its block is stored")
+		}
+		s.store.SetHook(nil)
+		s.mustCollect(whole, 5*time.Minute)
+		if !s.isErased() {
+			t.Error("the delete is still listed")
+		}
+	})
+}
+
+func TestAFullStoreIsFreedOfADeletedBlockWithIDs(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		s := newOneShard(t, blob.ErrFull)
+		whole := s.deleteIDs(10)
+		s.store.limit.Store(0)
+		defer s.startWorker()()
+		s.mustCollect(whole, 2*time.Minute)
+		if left := s.tombstones(); len(left) != 1 || !left[0].Blob.IsUnstored() {
+			t.Errorf("nothing says that marks were given up: %v", left)
+		}
+	})
+}

@@ -1,0 +1,215 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/lanternwatch/shardlog/internal/base/codec"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+)
+
+// A hidden row shows that its event was deleted, so that a retry does not bring it back. When such a row leaves the
+// live blocks, its mark stays in a tombstone for a key window. Only lookups read tombstones.
+//
+// A compaction writes those of the rows that it drops. A block that a record removes unread is its own tombstone, until
+// a StripTombstones swaps it for its marks. Ids belong to a dataset's incarnation, so a drop leaves none.
+
+// A Tombstone is a block that has the marks of deleted events. It never changes.
+type Tombstone struct {
+	// Upload names a blob that IsUnstored if the marks could not be kept. Lookups that meet Times then fail.
+	Upload
+	// Times covers the events' times. The rows do not have them, unless the tombstone is whole.
+	Times TimeRange
+	// Deleted is when the last of the events was.
+	Deleted logtypes.Time
+	// WholeSince is the position that removed the block, as long as Upload is that block with all of its values. Otherwise it is zero.
+	WholeSince logtypes.Position
+}
+
+// Tombstones returns the dataset's, in the order that they were made.
+func (d *Dataset) Tombstones() []*Tombstone {
+	if d.tombstones == nil {
+		return nil
+	}
+	return *d.tombstones
+}
+
+func (d *Dataset) setTombstones(all []*Tombstone) {
+	d.tombstones = nil
+	if len(all) > 0 {
+		d.tombstones = new(all)
+	}
+}
+
+// IsWhole reports whether the tombstone has yet to be stripped.
+func (t *Tombstone) IsWhole() bool { return t.WholeSince != 0 }
+
+// Times returns the range of the block's events.
+func (u *Upload) Times() TimeRange { return TimeRange{int64(u.MinTime), int64(u.MaxTime)} }
+
+// AsTombstone returns the whole tombstone that the block becomes if a record removes it.
+func (b *Block) AsTombstone(at logtypes.Position, deleted logtypes.Time) *Tombstone {
+	return &Tombstone{Upload: b.Upload, Times: b.Times(), Deleted: deleted, WholeSince: at}
+}
+
+// bury disposes of a block that leaves without being rewritten.
+func (c *Catalog) bury(d *Dataset, b *Block) {
+	if b.HasIDs && !d.whollyExpired(b) {
+		d.setTombstones(append(d.Tombstones(), b.AsTombstone(c.Position, c.Time)))
+	} else {
+		c.Garbage = append(c.Garbage, Garbage{b.Blob, c.Position})
+	}
+}
+
+// addTombstones may append in place, as addBlock does.
+func (d *Dataset) addTombstones(marks []Upload, times TimeRange, deleted logtypes.Time) {
+	for _, u := range marks {
+		d.setTombstones(append(d.Tombstones(), &Tombstone{Upload: u, Times: times, Deleted: deleted}))
+	}
+}
+
+// addTombstones must precede the removal of the inputs, of which some are live.
+func (r *Compaction) addTombstones(d *Dataset) {
+	if len(r.Tombstones) == 0 {
+		return
+	}
+	var times TimeRanges
+	for _, id := range r.Inputs {
+		if b := d.Block(id); b != nil { // The others are tombstones already, or have expired.
+			times.Add(b.Times(), 1)
+		}
+	}
+	var deleted logtypes.Time
+	for _, p := range d.Deletes {
+		if p.Position <= r.Stamp {
+			deleted = p.Time
+		}
+	}
+	d.addTombstones(r.Tombstones, times[0], deleted)
+}
+
+// dropTombstones turns those that drop picks into garbage, and reports whether there were any.
+func (c *Catalog) dropTombstones(d *Dataset, drop func(*Tombstone) bool) bool {
+	c.postponeErasure(d)
+	before := len(d.Tombstones())
+	d.setTombstones(without(d.Tombstones(), func(t *Tombstone) bool {
+		isDropped := drop(t)
+		if isDropped && !t.Blob.IsUnstored() {
+			c.Garbage = append(c.Garbage, Garbage{t.Blob, c.Position})
+		}
+		return isDropped
+	}))
+	return len(d.Tombstones()) < before
+}
+
+func (c *Catalog) dropAllTombstones(d *Dataset) {
+	c.dropTombstones(d, func(*Tombstone) bool { return true })
+}
+
+// dropOldTombstones must follow every rise of the floor, for the sake of postponeErasure.
+func (c *Catalog) dropOldTombstones() {
+	for _, id := range c.datasetsWith(func(d *Dataset) bool { return len(d.Tombstones()) > 0 }) {
+		d := c.datasets[id]
+		if c.dropTombstones(d, func(t *Tombstone) bool { return t.Deleted < c.Time.Add(-c.KeyWindow) }) {
+			c.commit(id, d)
+		}
+	}
+}
+
+// postponeErasure keeps the deletes whose rows may be in a whole tombstone above the floor, so that none counts as erased.
+func (c *Catalog) postponeErasure(d *Dataset) {
+	oldest := slices.IndexFunc(d.Tombstones(), (*Tombstone).IsWhole)
+	if oldest < 0 {
+		return
+	}
+	d.Retired = slices.Clone(d.Retired)
+	for i := range d.Retired {
+		if r := &d.Retired[i]; r.At >= d.Tombstones()[oldest].WholeSince {
+			r.At = max(c.Position, c.Floor+1)
+		}
+	}
+}
+
+// StripTombstones swaps whole tombstones for their marks. It needs cluster version 4.
+//
+// Outcomes: Applied, InputGone, EraClosed, OldList.
+type StripTombstones struct {
+	Dataset DatasetID
+	Inputs  []BlobID
+	Outputs []Upload
+	// Lost says that the marks could not be read, or not be stored. There are then no Outputs.
+	Lost bool
+	// ListVersion is as in Data.
+	ListVersion logtypes.Position
+}
+
+func (r *StripTombstones) apply(c *Catalog) Verdict {
+	d, named := c.lookup(r.Dataset), make(map[BlobID]bool, len(r.Inputs))
+	for _, blob := range r.Inputs {
+		named[blob] = true
+	}
+	isInput := func(t *Tombstone) bool { return t.IsWhole() && named[t.Blob] }
+	inputs := without(d.Tombstones(), func(t *Tombstone) bool { return !isInput(t) })
+	if len(inputs) != len(r.Inputs) {
+		return void(InputGone)
+	}
+	c.dropTombstones(d, isInput)
+	var times TimeRanges
+	var deleted logtypes.Time
+	for _, t := range inputs {
+		times.Add(t.Times, 1)
+		deleted = max(deleted, t.Deleted)
+		if r.Lost {
+			d.addTombstones([]Upload{{Blob: t.Blob.Unstored(), Rows: t.Rows}}, t.Times, t.Deleted)
+		}
+	}
+	d.addTombstones(r.Outputs, times[0], deleted)
+	return c.commit(r.Dataset, d)
+}
+
+func (r *StripTombstones) code(c *codec.Codec) {
+	r.Dataset.code(c)
+	codec.List(c, &r.Inputs, codeBlob)
+	codec.List(c, &r.Outputs, codeUpload)
+	c.Flag(&r.Lost)
+	codec.Number(c, &r.ListVersion)
+	c.Require(len(r.Inputs) > 0 && !(r.Lost && len(r.Outputs) > 0))
+}
+
+// storedTombstones returns the blobs of a dataset's tombstones.
+func (d *Dataset) storedTombstones() (uploads []Upload) {
+	for _, t := range d.Tombstones() {
+		if !t.Blob.IsUnstored() {
+			uploads = append(uploads, t.Upload)
+		}
+	}
+	return uploads
+}
+
+func (r *Compaction) tombstonesSection() codec.Section {
+	return codec.Optional(tagTombstones, len(r.Tombstones) > 0, func(c *codec.Codec) { codec.List(c, &r.Tombstones, codeUpload) })
+}
+
+func (d *Dataset) tombstonesSection() codec.Section {
+	return codec.Optional(tagTombstones, len(d.Tombstones()) > 0, func(c *codec.Codec) {
+		all := d.Tombstones()
+		codec.List(c, &all, func(c *codec.Codec, p **Tombstone) {
+			t := codec.Pointee(c, p)
+			codeUpload(c, &t.Upload)
+			codec.Signed(c, &t.Times.First)
+			codec.Signed(c, &t.Times.Last)
+			codec.Signed(c, &t.Deleted)
+			codec.Number(c, &t.WholeSince)
+		})
+		if c.Decoding() {
+			d.setTombstones(all)
+		}
+	})
+}
+
+func (d *Dataset) hasIDsSection() codec.Section {
+	return codec.Optional(tagHasIDs, slices.ContainsFunc(d.Blocks, func(b *Block) bool { return b.HasIDs }), func(c *codec.Codec) {
+		for _, b := range d.Blocks {
+			c.Flag(&b.HasIDs)
+		}
+	})
+}

@@ -1,0 +1,108 @@
+package writer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/blob"
+	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/shard"
+)
+
+// This file writes the tombstones that lookups read: see shard/tombstones.go.
+
+// TombstoneMarks is the most that one stripped tombstone has. A lookup that finds a mark there reads them all.
+const TombstoneMarks = 1 << 16
+
+// PutTombstones stores marks in blocks that have nothing else, for a record that is about to be appended.
+func (c *Client) PutTombstones(ctx context.Context, id shard.DatasetID, s logtypes.Shard, marks []block.Mark) (uploads []shard.Upload, _ error) {
+	for marks := range slices.Chunk(slices.Compact(marks), TombstoneMarks) { // The rows of a batch without ids share a mark.
+		data, err := block.OfMarks(marks)
+		if err != nil {
+			return nil, err
+		}
+		headerBytes, _ := block.HeaderBytes(data) // it has just been encoded
+		name, err := c.NewBlock(ctx, id, s, shard.CompactionLead)
+		if err != nil {
+			return nil, err
+		}
+		uploads = append(uploads, shard.Upload{Blob: name, Rows: uint32(len(marks)), Bytes: uint32(len(data)), HeaderBytes: uint32(headerBytes)})
+		if err := c.Blobs.Put(ctx, name.Name(s), data); err != nil {
+			c.DiscardRefused(ctx, s, err, shard.BlobsOf(uploads)...)
+			return nil, fmt.Errorf("storing the marks of deleted events: %w", err)
+		}
+	}
+	return uploads, nil
+}
+
+// StripTombstones swaps whole tombstones for their marks, and returns the position of its last record. It leaves those
+// that it can't read at present for another call. Marks that are lost, or that a full store refuses, are given up:
+// that only makes lookups fail, whereas a wait would hold up the erasure and the freeing of the store.
+func (c *Client) StripTombstones(ctx context.Context, id shard.DatasetID, s logtypes.Shard, whole []*shard.Tombstone) (last logtypes.Position, err error) {
+	marks, failures := make([][]block.Mark, len(whole)), make([]error, len(whole))
+	var reads errgroup.Group
+	reads.SetLimit(blocksAtOnce)
+	for i, t := range whole {
+		reads.Go(func() error {
+			marks[i], failures[i] = c.readMarks(ctx, storedBlock{Block: &shard.Block{Upload: t.Upload}, shard: s})
+			return nil
+		})
+	}
+	_ = reads.Wait() // failures has the errors
+
+	kept, lost := shard.StripTombstones{Dataset: id, ListVersion: c.ListVersion()}, shard.StripTombstones{Dataset: id, Lost: true}
+	var unread error
+	for i, t := range whole {
+		switch {
+		case failures[i] == nil:
+			kept.Inputs = append(kept.Inputs, t.Blob)
+		case IsLoss(failures[i]):
+			lost.Inputs = append(lost.Inputs, t.Blob)
+		default:
+			unread = failures[i]
+		}
+	}
+	kept.Outputs, err = c.PutTombstones(ctx, id, s, slices.Concat(marks...))
+	if errors.Is(err, blob.ErrFull) {
+		kept.Inputs, lost.Inputs = nil, append(lost.Inputs, kept.Inputs...)
+	} else if err != nil {
+		return 0, err
+	}
+	for _, record := range [...]*shard.StripTombstones{&kept, &lost} {
+		if len(record.Inputs) == 0 {
+			continue
+		}
+		result, err := c.Append(ctx, s, record)
+		if err != nil {
+			return last, err
+		}
+		last = result.Position
+		if result.Outcome.Abandoned() && len(record.Outputs) > 0 {
+			c.Discard(ctx, s, shard.BlobsOf(record.Outputs)...)
+		}
+		if result.Outcome == shard.OldList {
+			return last, ErrOldList
+		}
+	}
+	return last, unread
+}
+
+func (c *Client) readMarks(ctx context.Context, stored storedBlock) ([]block.Mark, error) {
+	b, err := c.openBlock(ctx, stored)
+	if err != nil {
+		return nil, err
+	}
+	marks := make([]block.Mark, 0, b.header.MarkedRows())
+	err = b.header.EachMark(b.header.All(), b.get, func(_ int, m block.Mark) { marks = append(marks, m) })
+	return marks, err
+}
+
+// IsLoss reports whether a read has failed because no good copy of its block can be found.
+func IsLoss(err error) bool {
+	return errors.Is(err, blob.ErrNotFound) || errors.Is(err, blob.ErrDamaged) || errors.Is(err, block.ErrDamaged)
+}
