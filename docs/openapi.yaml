@@ -291,6 +291,8 @@ paths:
         default: {description: "As OTLP has it", content: {application/x-protobuf: {}, application/json: {}}}
   /v1/traces:
     post: {operationId: exportTraces, summary: OTLP traces (ingest), parameters: *otlpParameters, requestBody: *otlpRequest, responses: *otlpResponses}
+  /v1/metrics:
+    post: {operationId: exportMetrics, summary: OTLP metrics (ingest), parameters: *otlpParameters, requestBody: *otlpRequest, responses: *otlpResponses}
   /api/v1/write:
     post:
       operationId: remoteWrite
@@ -866,13 +868,17 @@ components:
     Values: {type: object, additionalProperties: {type: number}}
     Rule:
       type: object
-      required: [sql]
-      description: The read-only properties come only from GET, except that the reply to a PUT has its warnings
+      description: It has either sql or promql. The read-only properties come only from GET, except that the reply to a PUT has its warnings
       properties:
         name: {$ref: "#/components/schemas/RuleName"}
         sql: {type: string}
+        promql: {type: string}
+        dataset: {type: string, description: "What promql reads, by default metrics"}
+        query_offset: {type: string, description: How long before now promql is evaluated}
         every: {type: string, default: 1m}
         for: {type: string, default: 0s}
+        keep_firing_for: {type: string, description: How long an alert goes on firing once its row has gone}
+        limit: {type: integer, minimum: 0, description: With more rows the rule is unknown}
         unknown_fields: {type: string, enum: ["null", error], default: error}
         erase_labels: {type: boolean, default: true, description: Erase the labels of deleted events from the history}
         weighted: {type: boolean, default: true, description: As in a query}

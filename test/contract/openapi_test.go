@@ -139,6 +139,7 @@ func TestOpenAPIIsTrue(t *testing.T) {
 	s.try(me, "POST /v1/query", `{"sql": "SELECT time, n, s, nosuch FROM d", "allow_partial": true, "timeout": "1m", "result_cache": false, "unknown_fields": "null", "priority": "alert"}`).ok()
 	s.try(me, "POST /v1/query", `{"sql": "SELEC"}`).refused(http.StatusBadRequest, "bad_query")
 	s.try(me, "POST /v1/logs", `{"resourceLogs": [{"scopeLogs": [{"logRecords": [{"severityText": "INFO"}]}]}]}`).ok()
+	s.try(me, "POST /v1/metrics", `{}`).ok()
 	s.try(me, "POST /v1/traces", `{"resourceSpans": [{"scopeSpans": [{"spans": [{"name": "a"}]}]}]}`).ok()
 	s.try(me, "POST /loki/api/v1/push", `{"streams": [{"stream": {"job": "a"}, "values": [["1800000000000000000", "line"]]}]}`)
 	for _, operation := range []string{"POST /_bulk", "PUT /_bulk", "POST /{dataset}/_bulk", "PUT /{dataset}/_bulk", "POST /{dataset}/_doc/_bulk"} {

@@ -1,6 +1,7 @@
 package otel
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -138,7 +139,8 @@ func (t *transcoder) item(f *field, depth int) {
 	switch c := t.Peek(); {
 	case f.message == nil:
 		t.count()
-	case (f.message == logRecord || f.message == span) && (c == '{' || c == '['):
+		f = cmp.Or(f.unpacked, f)
+	case f.message.isRecord && (c == '{' || c == '['):
 		t.record(f, depth)
 		return
 	}

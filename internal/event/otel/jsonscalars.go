@@ -122,13 +122,13 @@ func (t *transcoder) number(f *field, literal []byte) {
 		}
 		n = math.Float64bits(v)
 	case !valid:
-	case f.kind == protoreflect.Fixed64Kind:
+	case f.kind == protoreflect.Fixed64Kind || f.kind == protoreflect.Uint64Kind:
 		n, err = strconv.ParseUint(digits, 10, 64)
 	case f.kind == protoreflect.Fixed32Kind || f.kind == protoreflect.Uint32Kind:
 		n, err = strconv.ParseUint(digits, 10, 32)
-	case f.kind == protoreflect.Int64Kind:
+	case f.kind == protoreflect.Int64Kind || f.kind == protoreflect.Sfixed64Kind:
 		signed, failure := strconv.ParseInt(digits, 10, 64)
-		if failure != nil && t.wideInteger(text) {
+		if failure != nil && f.exclusive && t.wideInteger(text) {
 			return
 		}
 		n, err = uint64(signed), failure

@@ -1,10 +1,11 @@
-// Package otel decodes OpenTelemetry's logs and spans into events. docs/otlp.md says what fields they get. It does no I/O.
+// Package otel decodes OpenTelemetry's logs and spans into events, and its metrics into samples. docs/otlp.md says what fields they get. It does no I/O.
 package otel
 
 import (
 	"strings"
 
 	logs "go.opentelemetry.io/proto/otlp/logs/v1"
+	metrics "go.opentelemetry.io/proto/otlp/metrics/v1"
 	traces "go.opentelemetry.io/proto/otlp/trace/v1"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -14,6 +15,8 @@ import (
 type message struct {
 	byNumber [fieldNumbers]*field
 	fields   []*field
+	// isRecord is set for what is left out alone if it can't be read: a log record, a span or a data point.
+	isRecord bool
 }
 
 // fieldNumbers is above the number of every field of OTLP. compile panics if a new version of it has a higher one.
@@ -24,8 +27,10 @@ type field struct {
 	number              protowire.Number
 	kind                protoreflect.Kind
 	wire                protowire.Type
-	repeated, exclusive bool // the latter is for the members of a oneof
+	repeated, exclusive bool // the latter is for the members of AnyValue
 	message             *message
+	// unpacked is set in a list of numbers, which has two encodings. The field itself is the packed one.
+	unpacked *field
 	// literal is how it usually begins in JSON, from the opening quote through the colon.
 	literal literal
 	// idBytes is the length of a trace id or a span id, and zero for other fields.
@@ -37,13 +42,15 @@ const traceIDBytes, spanIDBytes = 16, 8
 var (
 	types = map[protoreflect.FullName]*message{}
 	// These have the same encoding as the export requests, whose own package would link in all of gRPC.
-	logsData   = compile(new(logs.LogsData).ProtoReflect().Descriptor())
-	tracesData = compile(new(traces.TracesData).ProtoReflect().Descriptor())
+	logsData    = compile(new(logs.LogsData).ProtoReflect().Descriptor())
+	tracesData  = compile(new(traces.TracesData).ProtoReflect().Descriptor())
+	metricsData = compile(new(metrics.MetricsData).ProtoReflect().Descriptor())
 
-	logRecord = logsData.inner(1).inner(2).inner(2)
-	span      = tracesData.inner(1).inner(2).inner(2)
-	keyValue  = logRecord.inner(logAttributes)
-	anyValue  = keyValue.inner(pairValue)
+	metricType = metricsData.inner(1).inner(2).inner(2)
+	logRecord  = logsData.inner(1).inner(2).inner(2)
+	span       = tracesData.inner(1).inner(2).inner(2)
+	keyValue   = logRecord.inner(logAttributes)
+	anyValue   = keyValue.inner(pairValue)
 )
 
 // The numbers of the fields that are read.
@@ -75,20 +82,23 @@ func compile(d protoreflect.MessageDescriptor) *message {
 	if m := types[d.FullName()]; m != nil {
 		return m
 	}
-	m := new(message)
+	m := &message{isRecord: d.Name() == "LogRecord" || d.Name() == "Span" || strings.HasSuffix(string(d.Name()), "DataPoint")}
 	types[d.FullName()] = m
 	for i := range d.Fields().Len() {
 		fd := d.Fields().Get(i)
-		f := &field{FieldDescriptor: fd, number: fd.Number(), kind: fd.Kind(), repeated: fd.IsList(), exclusive: fd.ContainingOneof() != nil, literal: literalOf(`"` + fd.JSONName() + `":`)}
+		f := &field{FieldDescriptor: fd, number: fd.Number(), kind: fd.Kind(), repeated: fd.IsList(), exclusive: d.Name() == "AnyValue", literal: literalOf(`"` + fd.JSONName() + `":`)}
 		switch f.kind {
 		case protoreflect.MessageKind:
 			f.wire, f.message = protowire.BytesType, compile(fd.Message())
 		case protoreflect.StringKind, protoreflect.BytesKind:
 			f.wire = protowire.BytesType
-		case protoreflect.Fixed64Kind, protoreflect.DoubleKind:
+		case protoreflect.Fixed64Kind, protoreflect.Sfixed64Kind, protoreflect.DoubleKind:
 			f.wire = protowire.Fixed64Type
 		case protoreflect.Fixed32Kind:
 			f.wire = protowire.Fixed32Type
+		}
+		if fd.IsPacked() {
+			f.unpacked, f.wire = new(*f), protowire.BytesType
 		}
 		if fd.Name() == "trace_id" {
 			f.idBytes = traceIDBytes

@@ -20,7 +20,7 @@ const (
 	maxWork = 2 * event.MaxBodyBytes
 
 	// SignalAdvice is for a request that seems to be another signal's.
-	SignalAdvice = "send logs to /v1/logs and spans to /v1/traces; metrics are not taken"
+	SignalAdvice = "send logs to /v1/logs, spans to /v1/traces and metrics to /v1/metrics"
 )
 
 var (
@@ -65,6 +65,9 @@ func (d *decoder) known(m *message, tag protobuf.Tag) *field {
 }
 
 func (d *decoder) mistyped(f *field, tag protobuf.Tag) *field {
+	if f.unpacked != nil && f.unpacked.wire == tag.Type() {
+		return f.unpacked
+	}
 	if f.wire == protowire.BytesType || tag.Type() == protowire.BytesType {
 		d.Fail(apierr.New(apierr.BadRequest, "field %d is not a %s: %s", f.number, f.FullName(), SignalAdvice))
 	}
@@ -84,7 +87,7 @@ func (d *decoder) split(m *message, data []byte, parts []part) (last protowire.N
 			break
 		}
 		f := d.known(m, tag)
-		if f != nil && f.repeated && tag < 0x80 {
+		if f != nil && f.repeated && tag < 0x80 && f.wire == protowire.BytesType {
 			after = protobuf.SkipRun(after, byte(tag))
 		}
 		whole := rest[:len(rest)-len(after)]

@@ -1,4 +1,4 @@
-// Package otlp turns OpenTelemetry's logs and traces, over HTTP or gRPC, into
+// Package otlp turns OpenTelemetry's logs, traces and metrics, over HTTP or gRPC, into
 // batches of events. docs/otlp.md is its contract.
 package otlp
 
@@ -23,7 +23,8 @@ type Signal struct {
 	rejectedName       string
 	inProtobuf, inJSON event.Format
 	// idField names one record. A log record's span id does not.
-	idField string
+	idField   string
+	isMetrics bool
 }
 
 // Signals are those that Shardlog takes.
@@ -33,6 +34,9 @@ var Signals = []Signal{{
 }, {
 	Routes:  []string{"POST /v1/traces", "POST /opentelemetry.proto.collector.trace.v1.TraceService/Export"},
 	dataset: "traces", rejectedName: "rejectedSpans", inProtobuf: event.OTLPSpans, inJSON: event.OTLPSpansJSON, idField: "span_id",
+}, {
+	Routes:       []string{"POST /v1/metrics", "POST /opentelemetry.proto.collector.metrics.v1.MetricsService/Export"},
+	rejectedName: "rejectedDataPoints", isMetrics: true,
 }}
 
 // Outcome is what came of a request that did not fail. It is an http.Handler that says so.
@@ -46,6 +50,9 @@ type Outcome struct {
 
 // Export saves one request as one batch. Answer an error with WriteError.
 func Export(in *intake.Intake, signal Signal, r *http.Request, tenant ingest.Tenant, limits quota.Limits) (*Outcome, error) {
+	if signal.isMetrics {
+		return exportMetrics(in, signal, r, tenant)
+	}
 	held := in.Reserve(tenant)
 	defer held.Release()
 	form := formOf(r)
@@ -108,9 +115,13 @@ func (s Signal) outcome(saved intake.Saved) (*Outcome, error) {
 	case notes.Ignored != "" && saved.Receipt.Position == 0:
 		return nil, apierr.New(apierr.BadRequest, "the request has no %s (%.200s): %s", s.dataset, notes.Ignored, otel.SignalAdvice)
 	case notes.Ignored != "":
-		o.reason = fmt.Sprintf("a part of the request was ignored: %.200s", notes.Ignored)
+		o.reason = ignoredPart(notes)
 	}
 	return o, nil
+}
+
+func ignoredPart(notes event.Notes) string {
+	return fmt.Sprintf("a part of the request was ignored: %.200s", notes.Ignored)
 }
 
 func (o *Outcome) ServeHTTP(w http.ResponseWriter, r *http.Request) {
