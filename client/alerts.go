@@ -11,10 +11,19 @@ import (
 // Rule is a query that the cluster keeps running. Each row of its answer is an alert.
 type Rule struct {
 	Name string `json:"name"`
-	SQL  string `json:"sql"`
+	// A rule has either SQL or PromQL.
+	SQL    string `json:"sql,omitempty"`
+	PromQL string `json:"promql,omitempty"`
+	// Dataset has the samples that PromQL reads, and is "metrics" by default. QueryOffset evaluates it so long before now.
+	Dataset     string `json:"dataset,omitempty"`
+	QueryOffset string `json:"query_offset,omitempty" yaml:"query_offset"`
 	// Every is "1m" by default, and For "0s".
 	Every string `json:"every,omitempty"`
 	For   string `json:"for,omitempty"`
+	// KeepFiringFor is how long an alert goes on firing once its row has gone.
+	KeepFiringFor string `json:"keep_firing_for,omitempty" yaml:"keep_firing_for"`
+	// Limit, if set, makes the rule unknown while its answer has more rows.
+	Limit int `json:"limit,omitempty"`
 	// UnknownFields is "error" by default, or "null".
 	UnknownFields string            `json:"unknown_fields,omitempty" yaml:"unknown_fields"`
 	Labels        map[string]string `json:"labels,omitempty"`

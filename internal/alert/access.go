@@ -13,6 +13,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/control"
+	"github.com/lanternwatch/shardlog/internal/event/samples"
 	"github.com/lanternwatch/shardlog/internal/rules"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/sql/inspect"
@@ -34,8 +35,16 @@ func tablesRead(text string) []string {
 	return tables
 }
 
+// reads returns the datasets of the rule's query.
+func (d *Definition) reads() []string {
+	if d.PromQL != "" {
+		return []string{d.Dataset}
+	}
+	return tablesRead(d.SQL)
+}
+
 func (d *Definition) existsFor(within access.Datasets) bool {
-	return within == nil || within.Cover(append(tablesRead(d.SQL), d.FormerlyRead...))
+	return within == nil || within.Cover(append(d.reads(), d.FormerlyRead...))
 }
 
 // existsFor is false of a rule that is deleted or nil.
@@ -48,11 +57,11 @@ func existsFor(rule *rules.Rule, within access.Datasets) bool {
 
 // formerlyRead returns the FormerlyRead of a definition that follows d.
 func (d *Definition) formerlyRead(next Definition) []string {
-	if d.SQL == "" || d.SQL == next.SQL {
+	if d.text() == "" || d.SQL == next.SQL && d.Dataset == next.Dataset {
 		return d.FormerlyRead
 	}
-	read := tablesRead(next.SQL)
-	former := slices.DeleteFunc(append(tablesRead(d.SQL), d.FormerlyRead...), func(name string) bool { return slices.Contains(read, name) })
+	read := next.reads()
+	former := slices.DeleteFunc(append(d.reads(), d.FormerlyRead...), func(name string) bool { return slices.Contains(read, name) })
 	if len(former) > maxFormerlyRead {
 		return []string{unknownTables}
 	}
@@ -83,6 +92,9 @@ func dashboardExistsFor(document string, within access.Datasets) bool {
 func staysWithin(key string, value any, within access.Datasets) bool {
 	switch value := value.(type) {
 	case map[string]any:
+		if dataset, _ := value["dataset"].(string); value["promql"] != nil && dataset == "" && !within.Has(samples.DefaultDataset) {
+			return false
+		}
 		for key, member := range value {
 			if !staysWithin(key, member, within) {
 				return false
@@ -95,6 +107,7 @@ func staysWithin(key string, value any, within access.Datasets) bool {
 		case value == "":
 		case key == "dataset" || key == "datasets":
 			return within.Has(value)
+		case key == "promql":
 		case key == "sql" || hasQuery.MatchString(value):
 			text := pageMacro.ReplaceAllString(value, "NULL")
 			return within.Cover(tablesRead(text)) || key != "sql" && within.Cover(tablesRead("SELECT "+text))
@@ -117,7 +130,7 @@ func (s *Store) AuditFilter(ctx context.Context, by control.Grant) (func(*rules.
 	if err != nil {
 		return nil, err
 	}
-	visible, err := s.visibleRules(ctx, by)
+	visible, _, err := s.visibleRules(ctx, by)
 	return func(e *rules.AuditEntry) bool {
 		if first, exists := made.first[namedObject{e.Object, e.Name}]; !exists || e.Position < first {
 			return false
@@ -157,12 +170,15 @@ func (s *Store) makings(ctx context.Context, tenant shard.TenantID) (makings, er
 }
 
 // visibleRules returns the rules that exist for a grant, each with the position of its definition.
-func (s *Store) visibleRules(ctx context.Context, by control.Grant) (map[string]logtypes.Position, error) {
-	visible := map[string]logtypes.Position{}
-	return visible, s.eachRule(ctx, by.ID, func(rule *rules.Rule) {
+// hiddenAlerts has the names under which the other rules' alerts go out.
+func (s *Store) visibleRules(ctx context.Context, by control.Grant) (visible map[string]logtypes.Position, hiddenAlerts map[string]bool, err error) {
+	visible, hiddenAlerts = map[string]logtypes.Position{}, map[string]bool{}
+	return visible, hiddenAlerts, s.eachRule(ctx, by.ID, func(rule *rules.Rule) {
 		delete(visible, rule.ID.Name)
 		if existsFor(rule, by.Datasets) {
 			visible[rule.ID.Name] = rule.Defined
+		} else if !rule.Deleted() {
+			hiddenAlerts[rules.AlertName(rule.ID.Name, encodeObject(definitionOf(rule).Labels))] = true
 		}
 	})
 }
@@ -192,10 +208,10 @@ func (s *Store) silenceFilter(ctx context.Context, by control.Grant) (func(rules
 	if err != nil {
 		return nil, err
 	}
-	visible, err := s.visibleRules(ctx, by)
+	visible, hiddenAlerts, err := s.visibleRules(ctx, by)
 	return func(silence rules.Silence) bool {
 		name := silence.Match[rules.RuleLabel]
 		isOwn := silence.Defined == 0 || made.callers[silence.Defined] == by.Caller() // the first is being put
-		return visible[name] != 0 && (isOwn || silence.Defined > cmp.Or(made.first[namedObject{rules.RuleObject, name}], visible[name]))
+		return visible[name] != 0 && !hiddenAlerts[name] && (isOwn || silence.Defined > cmp.Or(made.first[namedObject{rules.RuleObject, name}], visible[name]))
 	}, err
 }

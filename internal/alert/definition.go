@@ -41,10 +41,19 @@ const (
 // Definition is a rule as its owner writes it.
 type Definition struct {
 	// Name is optional in a request. It lets a reply be sent back as it is.
-	Name          string            `json:"name,omitempty"`
-	SQL           string            `json:"sql"`
-	Every         string            `json:"every"`
-	For           string            `json:"for"`
+	Name string `json:"name,omitempty"`
+	// A rule has either SQL or PromQL.
+	SQL    string `json:"sql,omitempty"`
+	PromQL string `json:"promql,omitempty"`
+	// Dataset has the samples that PromQL reads, and QueryOffset is how long before now it is evaluated.
+	Dataset     string `json:"dataset,omitempty"`
+	QueryOffset string `json:"query_offset,omitempty"`
+	Every       string `json:"every"`
+	For         string `json:"for"`
+	// KeepFiringFor is how long an alert goes on firing once its row has gone.
+	KeepFiringFor string `json:"keep_firing_for,omitempty"`
+	// Limit, if set, makes the rule unknown while its answer has more rows.
+	Limit         int               `json:"limit,omitempty"`
 	UnknownFields string            `json:"unknown_fields"`
 	Labels        map[string]string `json:"labels"`
 	Annotations   map[string]string `json:"annotations"`
@@ -96,6 +105,7 @@ func (d Definition) normalized(name string) (Definition, error) {
 	}
 	every, everyErr := duration.Parse(cmp.Or(d.Every, "1m"))
 	hold, holdErr := duration.Parse(cmp.Or(d.For, "0s"))
+	keep, keepErr := duration.Parse(cmp.Or(d.KeepFiringFor, "0s"))
 	d.UnknownFields = cmp.Or(d.UnknownFields, "error")
 	_, validMode := query.ParseUnknownFields(d.UnknownFields)
 	_, emptyLabel := d.Labels[""]
@@ -103,12 +113,16 @@ func (d Definition) normalized(name string) (Definition, error) {
 	switch {
 	case d.Name != "" && d.Name != name:
 		return refuse(`"name" differs from the name in the path`)
-	case d.SQL == "":
-		return refuse(`a rule needs "sql": each row of its answer is an alert`)
+	case d.text() == "":
+		return refuse(`a rule needs "sql" or "promql": each row of its answer is an alert`)
 	case everyErr != nil || every < minEvery || every > maxDuration:
 		return refuse(`"every" must be a duration from "1s" to "366d"`)
 	case holdErr != nil || hold < 0 || hold > maxDuration:
 		return refuse(`"for" must be a duration from "0s" to "366d"`)
+	case keepErr != nil || keep < 0 || keep > maxDuration:
+		return refuse(`"keep_firing_for" must be a duration from "0s" to "366d"`)
+	case d.Limit < 0:
+		return refuse(`"limit" can't be negative`)
 	case !validMode:
 		return refuse(`"unknown_fields" must be "error" or "null"`)
 	case emptyLabel || emptyAnnotation:
@@ -126,6 +140,10 @@ func (d Definition) normalized(name string) (Definition, error) {
 	out := Definition{
 		SQL: d.SQL, Every: duration.Format(every), For: duration.Format(hold), UnknownFields: d.UnknownFields,
 		Labels: orEmpty(d.Labels), Annotations: orEmpty(d.Annotations), Notify: []Target{}, EraseLabels: d.EraseLabels, Weighted: d.Weighted, Paused: d.Paused,
+		KeepFiringFor: formatUnlessZero(keep), Limit: d.Limit,
+	}
+	if err := out.takePromQL(d, name); err != nil {
+		return Definition{}, err
 	}
 	for _, target := range d.Notify {
 		switch {
@@ -145,6 +163,28 @@ func (d Definition) normalized(name string) (Definition, error) {
 		}
 	}
 	return out, nil
+}
+
+func formatUnlessZero(d time.Duration) string {
+	if d == 0 {
+		return ""
+	}
+	return duration.Format(d)
+}
+
+// text returns the query, in whichever language.
+func (d *Definition) text() string { return cmp.Or(d.SQL, d.PromQL) }
+
+// checkAtV3 refuses what takes cluster version 4.
+func (d *Definition) checkAtV3() error {
+	switch {
+	case d.PromQL != "" || d.KeepFiringFor != "" || d.Limit != 0:
+		return apierr.New(apierr.Conflict, `until 'shardlog upgrade finalize', a rule can't have "promql", "keep_firing_for" or "limit"`)
+	case d.hasTemplates():
+		return apierr.New(apierr.Conflict,
+			"until 'shardlog upgrade finalize', labels take no templates, and annotations only $labels.NAME, $values.NAME and $value")
+	}
+	return nil
 }
 
 // load returns the evaluations in an hour of a normalized definition, rounded up.
@@ -186,7 +226,11 @@ func encodeObject[V any](m map[string]V) string { return string(encode(orEmpty(m
 
 // schedule is what an evaluator needs of a stored definition.
 type schedule struct {
-	sql                 string
+	sql string
+	// promql is set in place of sql.
+	promql              promQuery
+	keepFiringFor       time.Duration
+	limit               int
 	unknownFields       query.UnknownFields
 	every, hold         time.Duration
 	eraseLabels, paused bool
@@ -216,6 +260,9 @@ func parseSchedule(stored string, isAtV4 bool) (*schedule, error) {
 	every, everyErr := duration.Parse(d.Every)
 	hold, holdErr := duration.Parse(d.For)
 	s := &schedule{sql: d.SQL, every: every, hold: hold, eraseLabels: d.EraseLabels == nil || *d.EraseLabels, paused: d.Paused}
+	keep, keepErr := duration.Parse(cmp.Or(d.KeepFiringFor, "0s"))
+	offset, offsetErr := duration.Parse(cmp.Or(d.QueryOffset, "0s"))
+	s.promql, s.keepFiringFor, s.limit = promQuery{d.PromQL, d.Dataset, offset}, keep, d.Limit
 	s.formerlyRead, s.formerLabels, s.formerSources = d.FormerlyRead, d.FormerLabels, d.FormerSources
 	s.unweighted = d.Weighted != nil && !*d.Weighted
 	s.unknownFields, _ = query.ParseUnknownFields(d.UnknownFields)
@@ -227,7 +274,7 @@ func parseSchedule(stored string, isAtV4 bool) (*schedule, error) {
 	if isAtV4 && needsExpansion(d.Annotations) {
 		s.annotationsJSON = notify.MarkTemplates(s.annotationsJSON)
 	}
-	return s, cmp.Or(everyErr, holdErr)
+	return s, cmp.Or(everyErr, holdErr, keepErr, offsetErr)
 }
 
 // runs reports whether there is a rule to evaluate.

@@ -214,8 +214,9 @@ func (r *runner) eraseHistory(ctx context.Context, deletes []shard.AskDeleteTime
 	r.mu.Lock()
 	rule, s, answered := r.rule, r.schedule, r.rule.Now
 	if r.latest != nil {
-		answered = r.latest.now
+		answered = r.latest.confirmed()
 	}
+	hasLatest := r.latest != nil
 	r.mu.Unlock()
 	if s == nil {
 		return false, nil
@@ -239,10 +240,10 @@ func (r *runner) eraseHistory(ctx context.Context, deletes []shard.AskDeleteTime
 
 	observedBy := r.erasure.deletes.Add(e.erasureTiming.spread)
 	if answered <= observedBy && rule.Error == "" {
-		r.evaluateNow() // its alerts may rest on deleted events, and its period may be long
+		r.evaluateNow(observedBy) // its alerts may rest on deleted events, and its period may be long
 	}
-	if s.paused {
-		// Its last record may be that of an earlier erasure, which vouches for none of the alerts that it left.
+	if s.paused || s.keepFiringFor > 0 && !hasLatest {
+		// Its last record may be that of an earlier erasure, or have kept alerts firing, and then vouches for none of those that it left.
 		for _, a := range rule.Alerts {
 			answered = min(answered, a.Since)
 		}
@@ -299,9 +300,11 @@ func (r *runner) eraseAhead(ctx context.Context, rule *rules.Rule, s *schedule, 
 	return err
 }
 
-func (r *runner) evaluateNow() {
+// evaluateNow also has the answer end the alerts that it lacks, if they were last seen by some time.
+func (r *runner) evaluateNow(seenBy logtypes.Time) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.keepsSeenAfter = max(r.keepsSeenAfter, seenBy)
 	if !r.stopped && !r.busy {
 		r.due.Reset(0)
 	}
@@ -504,6 +507,9 @@ func (l *labelSearch) withoutDeletedValues(ctx context.Context, s *schedule, cha
 
 // datasets returns names that include those of all the datasets which the rule reads.
 func (s *schedule) datasets() []string {
+	if s.isPromQL() {
+		return []string{s.promql.dataset}
+	}
 	s.findDatasets.Do(func() {
 		statement, err := parse.Query(s.sql)
 		if err == nil {
@@ -517,7 +523,7 @@ func (s *schedule) datasets() []string {
 func (s *schedule) everRead() []string { return slices.Concat(s.datasets(), s.formerlyRead) }
 
 // mentions reports whether a field's name stands in the rule's query as a word.
-func (s *schedule) mentions(field string) bool { return hasWord(s.sql, field) }
+func (s *schedule) mentions(field string) bool { return hasWord(cmp.Or(s.sql, s.promql.text), field) }
 
 func hasWord(text, word string) bool {
 	if !strings.Contains(strings.ToLower(text), strings.ToLower(word)) {

@@ -49,6 +49,7 @@ type Config struct {
 	// Server gets the evaluator's handlers.
 	Server   *rpc.Server
 	Queries  Queries
+	PromQL   PromQL
 	Notifier *notify.Client
 	Clock    Clock
 	Hurry    bool
@@ -60,7 +61,7 @@ type Config struct {
 	Dir disk.Dir
 	// Cordoned, if set, reports whether the node should leave its rules to any other that is willing.
 	Cordoned func() bool
-	// Watchdogs is set on an ingest node, which needs no Queries, Dir or Server. It lists the ingest nodes: see watchdog.go.
+	// Watchdogs is set on an ingest node, which needs no Queries, PromQL, Dir or Server. It lists the ingest nodes: see watchdog.go.
 	Watchdogs *Peers
 }
 
@@ -332,7 +333,11 @@ func (e *Evaluator) handleTry(ctx context.Context, request tryRequest) (tryReply
 	answer, err := e.query(ctx, request.Tenant, s, round{now: now}, query.DefaultTimeout)
 	answer.Release()
 	if err == nil {
-		if doubt := cmp.Or(inspect.FindGroupingKeys(s.sql).Err(), sql.RuleRefusal(answer.Warnings), checkWindows(answer)); doubt != nil {
+		doubt := cmp.Or(sql.RuleRefusal(answer.Warnings), checkWindows(answer))
+		if !s.isPromQL() {
+			doubt = cmp.Or(inspect.FindGroupingKeys(s.sql).Err(), doubt)
+		}
+		if doubt != nil {
 			err = apierr.New(apierr.BadQuery, "%v", doubt)
 		}
 	}
@@ -345,6 +350,9 @@ func (e *Evaluator) handleTry(ctx context.Context, request tryRequest) (tryReply
 func (e *Evaluator) query(ctx context.Context, tenant control.Tenant, s *schedule, at round, timeout time.Duration) (*query.Answer, error) {
 	asker := queryTenant(tenant)
 	asker.Datasets = s.within
+	if s.isPromQL() {
+		return e.querySeries(ctx, asker, s.promql, at, timeout)
+	}
 	answer, err := e.cfg.Queries.Query(ctx, asker,
 		query.Request{SQL: s.sql, UnknownFields: s.unknownFields, Unweighted: s.unweighted, Now: at.now.Std(), Round: at.id, Timeout: timeout, ForAlert: true})
 	if err == nil && answer.Partial {

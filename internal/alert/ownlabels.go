@@ -3,6 +3,7 @@ package alert
 import (
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/zeebo/xxh3"
@@ -51,7 +52,8 @@ func (d *Definition) formerLabels(next Definition, alerts []rules.Alert) []uint6
 
 // untracedLabels names those of the alerts' labels that the FormerSources of the next definition will not lead to.
 func (d *Definition) untracedLabels(next Definition, alerts []rules.Alert) []string {
-	if d.SQL == next.SQL && maps.Equal(d.Labels, next.Labels) {
+	isSame := d.SQL == next.SQL && d.PromQL == next.PromQL
+	if isSame && maps.Equal(d.Labels, next.Labels) {
 		return nil
 	}
 	labels := map[string]string{}
@@ -59,7 +61,7 @@ func (d *Definition) untracedLabels(next Definition, alerts []rules.Alert) []str
 		maps.Copy(labels, decodeLabels(a.Labels))
 	}
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(labels)), func(name string) bool {
-		if d.SQL == next.SQL {
+		if isSame {
 			return !template.HasActions(d.Labels[name])
 		}
 		sources, traced := labelSources(d.SQL, name)
@@ -102,7 +104,8 @@ func (s *schedule) sources() []inspect.EventExpression {
 // isOwnLabel reports whether a label is, or once was, in the rule's definition.
 func (s *schedule) isOwnLabel(name, text string) bool {
 	return s.labels.fixed[name] == text || slices.Contains(s.formerLabels, labelHash(name, text)) ||
-		strings.Contains(s.sql, "'"+strings.ReplaceAll(text, "'", "''")+"'") || slices.Contains(s.formerLabels, labelHash(anyLabel, text)) || s.selectsTime(text)
+		strings.Contains(s.sql, "'"+strings.ReplaceAll(text, "'", "''")+"'") || slices.Contains(s.formerLabels, labelHash(anyLabel, text)) || s.selectsTime(text) ||
+		strings.Contains(s.promql.text, strconv.Quote(text))
 }
 
 // selectsTime reports whether a label is a time that the query has as a literal, in whatever form.

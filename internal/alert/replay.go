@@ -34,6 +34,7 @@ type Replay struct {
 	machine  rules.Machine
 	rule     *rules.Rule
 	now      logtypes.Time
+	latest   *wholeAnswer
 }
 
 // pastAnswer is what a rule would have seen at one time, or why it would have been unknown.
@@ -51,7 +52,7 @@ func (r *Replay) Run(ctx context.Context, d Definition, over time.Duration, samp
 	if err != nil {
 		return err
 	}
-	r.record(&rules.PutRule{Definition: d.SQL, Addresses: []rules.Address{{}}})
+	r.record(&rules.PutRule{Definition: d.text(), Addresses: []rules.Address{{}}})
 	r.Every, r.Step = r.schedule.every, max(r.schedule.every, (over/time.Duration(samples)).Round(time.Second))
 	var times []logtypes.Time
 	for end, back := logtypes.TimeOf(time.Now()), over.Truncate(r.Step); back >= 0; back -= r.Step {
@@ -119,8 +120,10 @@ func (r *Replay) takeIn(past pastAnswer) {
 	r.Evaluations++
 	record := &rules.Evaluation{Version: r.rule.Version, Now: past.now, KeepUndelivered: true, MaxBytes: uint64(r.Limits.Get(quota.AlertStateBytes))}
 	if past.unknown != nil {
-		record.Error = describe(past.unknown)
+		record.Error, r.latest = describe(past.unknown), nil
 	} else {
+		r.schedule.keepFiring(&past.wholeAnswer, r.latest, r.rule.Alerts, 0, int(r.Limits.Get(quota.AlertsPerRule)))
+		r.latest = &past.wholeAnswer
 		record.Set, record.Gone = Transition(r.rule.Alerts, past.alerts, past.now, r.schedule.hold, r.rule.Error != "")
 		r.Warnings = append(r.Warnings, past.warnings...)
 	}

@@ -78,6 +78,8 @@ type runner struct {
 	calledAt time.Time
 	// restored is the first reading, if that needsRetelling, until the first whole answer.
 	restored *rules.Rule
+	// keepsSeenAfter ends keep_firing_for for the alerts that were last seen by then, since a delete may have taken their labels.
+	keepsSeenAfter logtypes.Time
 	// silences are the tenant's, as the directory last read them.
 	silences rules.Silences
 
@@ -93,6 +95,8 @@ type wholeAnswer struct {
 	positions []rules.ShardPosition
 	alerts    []rules.Alert
 	warnings  []string
+	// kept has those of the alerts that only keep_firing_for keeps, by their labels.
+	kept map[string]lapse
 	// checked is when it was found to follow no gap. The next gap counts from there, and not from
 	// the end of the evaluation, which would hide any pause of the node in between.
 	checked time.Time
@@ -191,7 +195,7 @@ func (r *runner) redefine() {
 	}
 	r.schedule = s
 	// A rule that has recorded nothing may have been deleted and made again, and then the answer is a namesake's.
-	if s.paused && latest != nil && (r.rule.Now != 0 || old.sql == s.sql) {
+	if s.paused && latest != nil && (r.rule.Now != 0 || old.sql == s.sql && old.promql == s.promql) {
 		r.latest = latest // no other answer will replace it
 		go r.recordLatest(r.rule, s, latest)
 	}
@@ -394,7 +398,8 @@ func (r *runner) evaluate(rule *rules.Rule, s *schedule, roundsWhenDue uint64) (
 		return nil, err
 	}
 	answer := &wholeAnswer{now: now, positions: sortedPositions(result.Positions), warnings: result.Warnings}
-	answer.alerts, err = s.observe(result, rule.Alerts, int(tenant.Limits.Get(quota.AlertsPerRule)))
+	maxAlerts := int(tenant.Limits.Get(quota.AlertsPerRule))
+	answer.alerts, err = s.observe(result, rule.Alerts, maxAlerts)
 	result.Release()
 	if err != nil {
 		return nil, r.becomeUnknown(rule, s, err)
@@ -404,6 +409,7 @@ func (r *runner) evaluate(rule *rules.Rule, s *schedule, roundsWhenDue uint64) (
 	peers := r.directory.peerStatus()
 	r.mu.Lock()
 	gap, restart, silences := r.gap(s, peers), r.unwatched || rule.Error != "", r.silencesInForce()
+	previous, seenAfter := r.latest, r.keepsSeenAfter
 	r.mu.Unlock()
 	switch {
 	case !peers.current:
@@ -413,6 +419,7 @@ func (r *runner) evaluate(rule *rules.Rule, s *schedule, roundsWhenDue uint64) (
 		return nil, cmp.Or(r.recordUnknown(rule, s, gap), errSuperseded)
 	}
 
+	s.keepFiring(answer, previous, rule.Alerts, seenAfter, maxAlerts)
 	record := r.newRecord(rule, s, now, timeout)
 	record.Positions, record.MaxBytes = answer.positions, uint64(tenant.Limits.Get(quota.AlertStateBytes))
 	record.Set, record.Gone = Transition(rule.Alerts, answer.alerts, now, s.hold, restart)
@@ -462,7 +469,7 @@ func (r *runner) newRecord(rule *rules.Rule, s *schedule, now logtypes.Time, que
 	record := &rules.Evaluation{
 		Rule: r.id, Version: rule.Version, Now: now, Deadline: now.Add(queryTime + appendTimeout),
 		Labels: s.labelsJSON, Annotations: s.annotationsJSON, KeepUndelivered: true, WithStarts: true,
-		WithValues: notify.QuotesValues(s.annotationsJSON),
+		WithValues: notify.QuotesValues(s.annotationsJSON) || s.isPromQL(), // they have the metric's name
 		Muted:      e.cfg.Muted, CapsBacklogs: true,
 	}
 	if e.isAtV4() {

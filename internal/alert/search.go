@@ -84,7 +84,7 @@ func (l *labelSearch) removeComputed(ctx context.Context, s *schedule, sightings
 	if len(missing) == 0 {
 		return nil
 	}
-	past := &schedule{sql: s.sql, unknownFields: s.unknownFields, unweighted: s.unweighted}
+	past := &schedule{sql: s.sql, promql: s.promql, unknownFields: s.unknownFields, unweighted: s.unweighted}
 	if text, err := inspect.UntilNow(s.sql); err == nil {
 		past.sql = text
 	}

@@ -121,7 +121,7 @@ func (s *Store) silenceWarnings(ctx context.Context, by control.Grant, rule stri
 	for _, silence := range inForce {
 		extent := "the rule's alerts"
 		if (rules.Silences{silence}).Until(rule, encodeObject(d.Labels)) == 0 {
-			if silence.Match[rules.RuleLabel] != rule {
+			if name := silence.Match[rules.RuleLabel]; name != rule && name != rules.AlertName(rule, encodeObject(d.Labels)) {
 				continue
 			}
 			extent = "some of the rule's alerts"

@@ -41,8 +41,9 @@ type Store struct {
 	PublicURL string
 	// Clock, if set, dates changes, so that one which was held up can't undo a later one.
 	Clock *agreed.Clock
-	// ClusterVersion is needed only to put rules.
+	// ClusterVersion and CheckPromQL are needed only to put rules. The latter refuses an expression that no rule can have.
 	ClusterVersion func() version.Cluster
+	CheckPromQL    func(text string) error
 	// Charge counts a call against the tenant's rate, or refuses it. Only writes need it.
 	Charge func(control.Tenant) error
 
@@ -225,9 +226,8 @@ func (s *Store) checked(ctx context.Context, id rules.ID, d Definition) (Definit
 	if err == nil {
 		d, err = d.normalized(id.Name)
 	}
-	if err == nil && d.hasTemplates() && s.ClusterVersion() < version.V4 {
-		err = apierr.New(apierr.Conflict,
-			"until 'shardlog upgrade finalize', labels take no templates, and annotations only $labels.NAME, $values.NAME and $value")
+	if err == nil && s.ClusterVersion() < version.V4 {
+		err = d.checkAtV3()
 	}
 	for _, address := range d.addresses() {
 		if err == nil {
@@ -241,11 +241,13 @@ func (s *Store) checked(ctx context.Context, id rules.ID, d Definition) (Definit
 func (s *Store) try(ctx context.Context, by control.Grant, id rules.ID, d Definition) (warnings []string, err error) {
 	if !d.Paused {
 		warnings, err = s.Peers.try(ctx, s.Layout.Directory(id.Tenant), tryRequest{by.Tenant, by.Datasets, string(encode(d))})
+	} else if d.PromQL != "" {
+		err = s.CheckPromQL(d.PromQL)
 	} else if _, unreadable := parse.Query(d.SQL); unreadable != nil {
 		err = apierr.New(apierr.BadQuery, "%v", unreadable)
 	}
 	if err == nil && !d.existsFor(by.Datasets) { // a run need not reach all of them
-		return nil, apierr.New(apierr.Forbidden, "the rule reads %q, and the token is limited to %q", tablesRead(d.SQL), by.Datasets)
+		return nil, apierr.New(apierr.Forbidden, "the rule reads %q, and the token is limited to %q", d.reads(), by.Datasets)
 	}
 	if err != nil {
 		return nil, err

@@ -44,9 +44,12 @@ func (s *schedule) observe(answer *query.Answer, before []rules.Alert, maxAlerts
 	if len(answer.Rows) == 0 {
 		return nil, nil
 	}
+	if s.limit != 0 && len(answer.Rows) > s.limit {
+		return nil, fmt.Errorf(`the answer has %d rows, and the rule's "limit" is %d`, len(answer.Rows), s.limit)
+	}
 	columns := s.columnsOf(answer)
-	if err := s.keys.Err(); err != nil {
-		return nil, err // only an earlier build can have taken such a rule
+	if !s.isPromQL() && s.keys.Err() != nil {
+		return nil, s.keys.Err() // only an earlier build can have taken such a rule
 	}
 	alerts, err := s.alertsOf(columns, answer.Rows, logtypes.TimeOf(answer.Now), maxAlerts)
 	markAmbiguous(alerts, before, columns, s.labels.fixed)
@@ -65,6 +68,9 @@ func (s *schedule) labelsIn(answer *query.Answer) map[string]bool {
 }
 
 func (s *schedule) columnsOf(answer *query.Answer) []Column {
+	if s.isPromQL() {
+		return seriesColumns(answer.Rows)
+	}
 	s.findKeys.Do(func() { s.keys = inspect.FindGroupingKeys(s.sql) })
 	columns := make([]Column, len(answer.Columns))
 	for i, c := range answer.Columns {
@@ -85,7 +91,7 @@ func (s *schedule) alertsOf(columns []Column, rows [][]value.Value, now logtypes
 	names := distinctNames(columns)
 	alerts, rowWith, bytes := make([]rules.Alert, 0, len(rows)), make(map[string]int, len(rows)), 0
 	for i, row := range rows {
-		labels, values := splitRow(columns, names, row)
+		labels, values := s.split(columns, names, row)
 		if !s.isAtV4 {
 			values = notify.PlainValues(values)
 		}
@@ -100,7 +106,7 @@ func (s *schedule) alertsOf(columns []Column, rows [][]value.Value, now logtypes
 		if other, isRepeat := rowWith[a.Labels]; isRepeat {
 			// The reason is recorded, and erasure does not reach it, so it names no value.
 			return nil, fmt.Errorf("two rows of the answer have the same labels, %.200q: %s",
-				slices.Sorted(maps.Keys(labels)), whyEqual(columns, names, rows[other], row))
+				slices.Sorted(maps.Keys(labels)), s.whyEqual(columns, names, rows[other], row))
 		}
 		alerts, rowWith[a.Labels] = append(alerts, a), i
 	}
@@ -108,8 +114,11 @@ func (s *schedule) alertsOf(columns []Column, rows [][]value.Value, now logtypes
 	return alerts, nil
 }
 
-// splitRow returns a row's labels, and its values as they are recorded. Those keep their order, for {{ $value }}.
-func splitRow(columns []Column, names []string, row []value.Value) (labels map[string]string, valuesJSON string) {
+// split returns a row's labels, and its values as they are recorded. Those keep their order, for {{ $value }}.
+func (s *schedule) split(columns []Column, names []string, row []value.Value) (labels map[string]string, valuesJSON string) {
+	if s.isPromQL() {
+		return splitSeries(row)
+	}
 	labels = map[string]string{}
 	var values []string
 	firstIsNull := false
@@ -138,9 +147,12 @@ func splitRow(columns []Column, names []string, row []value.Value) (labels map[s
 }
 
 // whyEqual says why two rows give alerts with the same labels, and what to do.
-func whyEqual(columns []Column, names []string, a, b []value.Value) string {
-	ofA, _ := splitRow(columns, names, a)
-	ofB, _ := splitRow(columns, names, b)
+func (s *schedule) whyEqual(columns []Column, names []string, a, b []value.Value) string {
+	if s.isPromQL() {
+		return "they differ only in the metric's name, or in a label that the rule's own label of that name replaces"
+	}
+	ofA, _ := s.split(columns, names, a)
+	ofB, _ := s.split(columns, names, b)
 	for i, name := range names {
 		textA, hasA := ofA[name]
 		textB, hasB := ofB[name]

@@ -7,6 +7,8 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/alert"
 	"github.com/lanternwatch/shardlog/internal/alert/notify"
+	"github.com/lanternwatch/shardlog/internal/gateway/prom"
+	"github.com/lanternwatch/shardlog/internal/query"
 	"github.com/lanternwatch/shardlog/internal/rpc"
 )
 
@@ -44,15 +46,15 @@ func (n *node) alertStore(queryNodes *rpc.Pool) *alert.Store {
 	peers := alert.NewPeers(queryNodes, queryMembers.founders(n.file))
 	queryMembers.watch(n, peers.SetMembers)
 	return &alert.Store{Log: n.log, Layout: n.layout(), Policy: n.notifyPolicy, Peers: peers, Redactor: notify.Redactor{Key: n.file.Secret}, PublicURL: n.site.PublicURL, Clock: n.clock,
-		ClusterVersion: n.view.ClusterVersion}
+		ClusterVersion: n.view.ClusterVersion, CheckPromQL: prom.CheckRule}
 }
 
-func (n *node) evaluateAlerts(queries alert.Queries, server *rpc.Server, queryNodes *rpc.Pool) {
+func (n *node) evaluateAlerts(queries *query.Node, server *rpc.Server, queryNodes *rpc.Pool) {
 	n.api.Alerts = n.alertStore(queryNodes)
 	if n.file.MuteAlerts {
 		n.logger.Warn("alerts are muted: rules are evaluated, and nobody is notified")
 	}
-	evaluator := n.runEvaluator(alert.Config{Server: server, Queries: queries, Dir: n.dir, Cordoned: n.cordoned})
+	evaluator := n.runEvaluator(alert.Config{Server: server, Queries: queries, PromQL: prom.NewEngine(queries).AnswerRule, Dir: n.dir, Cordoned: n.cordoned})
 	n.handovers = append(n.handovers, evaluator.Leave)
 }
 

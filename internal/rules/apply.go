@@ -247,6 +247,10 @@ func (r *Evaluation) judge(m *Machine, at Entry) Outcome {
 	if r.Muted {
 		silences = Muting
 	}
+	silencedUntil := silences.untilUnder
+	if r.NextOutage != 0 {
+		silencedUntil = silences.Until
+	}
 	outcome := Applied
 	switch {
 	case r.Erasure:
@@ -254,9 +258,9 @@ func (r *Evaluation) judge(m *Machine, at Entry) Outcome {
 		rule.addStarts(set.Changes)
 		set.Erasure, set.Unverified, set.during = true, r.Unverified, rule.outage()
 	case r.Error != "":
-		outcome = r.judgeUnknown(rule, &next, &set, !r.Noticed && silences.Until(r.Rule.Name, r.Labels) > now)
+		outcome = r.judgeUnknown(rule, &next, &set, !r.Noticed && silencedUntil(r.Rule.Name, r.Labels) > now)
 	default:
-		outcome = r.judgeAnswer(t, rule, &next, &set, silences, now)
+		outcome = r.judgeAnswer(t, rule, &next, &set, silencedUntil, now)
 	}
 	if outcome != Applied {
 		return outcome
@@ -284,7 +288,7 @@ func (r *Evaluation) judgeUnknown(rule *ruleState, next *Rule, set *ChangeSet, s
 
 // judgeAnswer fills in next and set.
 func (r *Evaluation) judgeAnswer(
-	t *tenantState, rule *ruleState, next *Rule, set *ChangeSet, silences Silences, now logtypes.Time,
+	t *tenantState, rule *ruleState, next *Rule, set *ChangeSet, silencedUntil matcher, now logtypes.Time,
 ) Outcome {
 	if goesBack(rule.Positions, r.Positions) {
 		return Stale
@@ -296,7 +300,7 @@ func (r *Evaluation) judgeAnswer(
 	if !ok {
 		return Stale
 	}
-	set.Changes = append(set.Changes, rule.silence(changes, alerts, silences, now)...)
+	set.Changes = append(set.Changes, rule.silence(changes, alerts, silencedUntil, now)...)
 	if r.WithStarts {
 		rule.addStarts(set.Changes)
 	}

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/lanternwatch/shardlog/internal/base/codec"
 	"github.com/lanternwatch/shardlog/internal/base/lazymap"
@@ -18,6 +19,22 @@ import (
 
 // RuleLabel is the name under which a silence matches a rule's name.
 const RuleLabel = "alertname"
+
+// OwnerLabel names the rule of an alert that goes out under another name, which it has as its RuleLabel.
+// Prometheus lets rules share a name, and allows any text in one.
+const OwnerLabel = "shardlog_rule"
+
+// AlertName returns the name under which a rule's alert goes out.
+func AlertName(rule, labelsJSON string) string {
+	var labels map[string]string
+	if strings.Contains(labelsJSON, OwnerLabel) {
+		_ = json.Unmarshal([]byte(labelsJSON), &labels) // it is an object of strings
+	}
+	if labels[OwnerLabel] != rule {
+		return rule
+	}
+	return cmp.Or(labels[RuleLabel], rule)
+}
 
 // Silence keeps the alerts that have some labels from being sent.
 type Silence struct {
@@ -59,8 +76,21 @@ func (all Silences) InForce(now logtypes.Time) Silences {
 	return slices.DeleteFunc(slices.Clone(all), func(s Silence) bool { return s.Until <= now })
 }
 
-// Until returns the latest end of those that match a rule's alert, or zero.
-func (all Silences) Until(rule, labelsJSON string) (until logtypes.Time) {
+// Until returns the latest end of those that match a rule's alert under the rule's name or its own, or zero.
+func (all Silences) Until(rule, labelsJSON string) logtypes.Time {
+	until := all.untilUnder(rule, labelsJSON)
+	if len(all) > 0 {
+		if name := AlertName(rule, labelsJSON); name != rule {
+			until = max(until, all.untilUnder(name, labelsJSON))
+		}
+	}
+	return until
+}
+
+// matcher is Silences.Until, or what stood for it before cluster version 4.
+type matcher func(rule, labelsJSON string) logtypes.Time
+
+func (all Silences) untilUnder(rule, labelsJSON string) (until logtypes.Time) {
 	var labels map[string]string
 	for _, s := range all {
 		if name, named := s.Match[RuleLabel]; s.Until <= until || named && name != rule {
@@ -84,10 +114,10 @@ func (all Silences) Until(rule, labelsJSON string) (until logtypes.Time) {
 
 // silence marks those of an answer's changes, and of the alerts after it, that are silenced. It
 // leaves out the second firing of an alert that still is, or that is untold and has been silenced since.
-func (r *ruleState) silence(changes []Change, after []Alert, silences Silences, now logtypes.Time) []Change {
+func (r *ruleState) silence(changes []Change, after []Alert, silencedUntil matcher, now logtypes.Time) []Change {
 	kept := changes[:0]
 	for _, change := range changes {
-		if change.State == Firing && silences.Until(r.ID.Name, change.Labels) > now {
+		if change.State == Firing && silencedUntil(r.ID.Name, change.Labels) > now {
 			i, _ := FindAlert(after, change.Labels)
 			after[i].Silenced, after[i].Untold, change.Silenced = change.For == 0, change.For, true
 		}

@@ -33,6 +33,7 @@ var pages = []struct {
 	{name: "kafka.md", prints: []string{`cart +2`, `not JSON`, `"note":"seen live"`}},
 	{name: "grafana.md", needs: "psql", prints: []string{`cart +\| +2`}},
 	{name: "alert.md", prints: []string{`errors +(ok|unknown)`}},
+	{name: "metrics.md", needs: "prometheus", prints: []string{`"__name__":"up"`, "LowDisk created", `TargetDown +(ok|unknown)`}},
 	{name: "page.md", prints: []string{"failing would be created", "failing created", `deploy .*service="cart".* new release`}},
 	{name: "investigate.md", prints: []string{`payments +charge +1 +950`}},
 	{name: "lookup.md", prints: []string{`free +12.5`, `gold +950`}},

@@ -86,6 +86,10 @@ func (m Message) postable(now time.Time) postableAlert {
 		a.Labels[namesLabel] = namesIn(labels)
 	}
 	addAll(a.Labels, labels)
+	if name := rules.AlertName(m.rule.ID.Name, labels); name != m.rule.ID.Name && m.isOfAnAlert() {
+		a.Labels[rules.RuleLabel] = name
+		delete(a.Labels, takenPrefix+rules.RuleLabel) // which addAll made of it
+	}
 	addAll(a.Annotations, string(encode(m.annotations())))
 	addAll(a.Annotations, m.values())
 

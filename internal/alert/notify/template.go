@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/lanternwatch/shardlog/internal/alert/template"
@@ -28,8 +29,39 @@ func MarkNullFirst(valuesJSON string) string {
 	return marked(valuesJSON)
 }
 
+// MetricName is the label that a series has, and that its alert has only in templates.
+const MetricName = "__name__"
+
+// SeriesValues returns what to record for a series's value. Its strings are only for templates: a value that JSON has no
+// number for, and the metric's name. It takes cluster version 4.
+func SeriesValues(number, metric string) string {
+	if !json.Valid([]byte(number)) {
+		number = strconv.Quote(number)
+	}
+	return seriesStart + number + metricStart + string(encode(metric)) + "}"
+}
+
+// The values of SQL are all numbers, so they never have a string after either of these.
+const seriesStart, metricStart = `{"value":`, `,"` + MetricName + `":`
+
+// cutMetric takes apart what SeriesValues made.
+func cutMetric(recorded string) (values, metric string) {
+	number, rest, isSeries := strings.Cut(recorded, metricStart+`"`)
+	if !isSeries {
+		return recorded, ""
+	}
+	_ = json.Unmarshal([]byte(`"`+rest[:len(rest)-1]), &metric) // it is a string
+	return number + "}", metric
+}
+
 // PlainValues returns recorded values as clients see them.
-func PlainValues(recorded string) string { return unmarked(recorded) }
+func PlainValues(recorded string) string {
+	if strings.HasPrefix(recorded, seriesStart+`"`) {
+		return "{}"
+	}
+	values, _ := cutMetric(recorded)
+	return unmarked(values)
+}
 
 // QuotesValues reports whether annotations may quote a value.
 func QuotesValues(annotationsJSON string) bool {
@@ -53,7 +85,12 @@ func pairsOf(objectJSON string) (pairs []template.Pair) {
 
 // TemplateData returns what templates may quote of an alert's recorded labels and values.
 func TemplateData(labels, values string, now logtypes.Time) template.Data {
-	return template.Data{Labels: pairsOf(PlainLabels(labels)), Values: pairsOf(values), Now: now.Std()}
+	values, metric := cutMetric(values)
+	data := template.Data{Labels: pairsOf(PlainLabels(labels)), Values: pairsOf(values), Now: now.Std()}
+	if metric != "" {
+		data.Labels = append(data.Labels, template.Pair{Name: MetricName, Text: metric})
+	}
+	return data
 }
 
 func (m Message) labels() []template.Pair { return pairsOf(PlainLabels(m.change.Labels)) }

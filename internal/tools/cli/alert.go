@@ -14,10 +14,9 @@ import (
 	"strings"
 	"time"
 
-	"go.yaml.in/yaml/v3"
-
 	"github.com/lanternwatch/shardlog/client"
 	"github.com/lanternwatch/shardlog/internal/alert"
+	"github.com/lanternwatch/shardlog/internal/alert/notify"
 )
 
 // Alert is `shardlog alert`.
@@ -45,45 +44,11 @@ func (*Alert) Help() string {
 
     shardlog alert test rules.yaml
     shardlog alert apply rules.yaml
-    shardlog alert list`
-}
+    shardlog alert list
 
-// readRules refuses a key that it does not know, so that a misspelt one is not taken to be in force.
-func readRules(paths ...string) ([]client.Rule, error) {
-	var rules []client.Rule
-	for _, path := range paths {
-		text, err := readFileOrStdin(path)
-		if err != nil {
-			return nil, err
-		}
-		decoder := yaml.NewDecoder(strings.NewReader(string(text)))
-		decoder.KnownFields(true)
-		for {
-			var document struct{ Rules []client.Rule }
-			err := decoder.Decode(&document)
-			if errors.Is(err, io.EOF) {
-				break
-			}
-			if err != nil {
-				return nil, fmt.Errorf("%s must hold a list of rules under \"rules\": %w", path, err)
-			}
-			rules = append(rules, document.Rules...)
-		}
-	}
-	named := map[string]bool{}
-	for i, rule := range rules {
-		if rule.Name == "" {
-			return nil, fmt.Errorf("rule %d has no name", i+1)
-		}
-		if named[rule.Name] {
-			return nil, fmt.Errorf("two rules are named %q", rule.Name)
-		}
-		named[rule.Name] = true
-	}
-	if len(rules) == 0 {
-		return nil, errors.New("the files hold no rules")
-	}
-	return rules, nil
+Prometheus's rule files work as they are. They name no targets, so give those:
+
+    shardlog alert apply node.rules.yml --notify alertmanager=http://localhost:9093`
 }
 
 // expandVariables replaces each ${NAME} in the rules' targets from the environment, so that files need hold no secrets.
@@ -113,17 +78,48 @@ func readFileOrStdin(path string) ([]byte, error) {
 
 type alertApply struct {
 	Connection
-	Files  []string `arg:"" name:"file" help:"YAML files, or - for standard input."`
-	Prune  bool     `help:"Also delete the tenant's rules that are not in the files."`
-	DryRun bool     `help:"Check the rules, and print what would be done. It changes nothing."`
+	Files   []string `arg:"" name:"file" help:"YAML files, or - for standard input."`
+	Prune   bool     `help:"Also delete the tenant's rules that are not in the files."`
+	DryRun  bool     `help:"Check the rules, and print what would be done. It changes nothing."`
+	Notify  []string `sep:"none" placeholder:"TYPE=URL" help:"A target for the rules in Prometheus's format. For pagerduty, give its routing key. May be repeated."`
+	Dataset string   `help:"The dataset that the rules in Prometheus's format read, if not metrics."`
 }
 
-// Run applies every rule that it can, and fails if any was refused. It prunes only if none was.
+// complete gives the rules in Prometheus's format what that has no keys for.
+func (c *alertApply) complete(rules []client.Rule) error {
+	var targets []client.Target
+	for _, text := range c.Notify {
+		switch kind, address, _ := strings.Cut(text, "="); {
+		case !slices.Contains(notify.Types, kind) || address == "":
+			return fmt.Errorf("--notify takes TYPE=URL, where TYPE is one of %s", strings.Join(notify.Types, ", "))
+		case kind == notify.PagerDuty:
+			targets = append(targets, client.Target{Type: kind, RoutingKey: address})
+		default:
+			targets = append(targets, client.Target{Type: kind, URL: address})
+		}
+	}
+	if len(rules) == 0 && (len(targets) > 0 || c.Dataset != "") {
+		return errors.New(`--notify and --dataset are for Prometheus's alerting rules, and the files have none: write "notify" and "dataset" in each rule`)
+	}
+	if len(rules) > 0 && len(targets) == 0 {
+		fmt.Fprintln(os.Stderr, "warning: without --notify, nobody is told when the rules in Prometheus's format fire")
+	}
+	for i := range rules {
+		rules[i].Notify, rules[i].Dataset = slices.Clone(targets), c.Dataset
+	}
+	return nil
+}
+
+// Run applies every rule that it can, and fails if any was refused. It prunes only if no alerting rule was.
 func (c *alertApply) Run(ctx context.Context) error {
-	rules, err := readRules(c.Files...)
+	files, err := readRules(c.Files...)
 	if err != nil {
 		return err
 	}
+	if err := c.complete(files.fromGroups()); err != nil {
+		return err
+	}
+	rules := files.rules
 	if err := expandVariables(rules); err != nil {
 		return err
 	}
@@ -148,6 +144,9 @@ func (c *alertApply) Run(ctx context.Context) error {
 	for _, rule := range rules {
 		saved, err := put(ctx, rule)
 		warnings := saved.PutWarnings
+		for _, name := range files.recordedIn(rule) {
+			warnings = append(warnings, "it reads "+name+", which has samples only while something else records it")
+		}
 		saved.PutWarnings = nil
 		before, existed := unlisted[rule.Name]
 		delete(unlisted, rule.Name)
@@ -167,8 +166,8 @@ func (c *alertApply) Run(ctx context.Context) error {
 			fmt.Fprintf(os.Stderr, "warning: %s: %s\n", rule.Name, warning)
 		}
 	}
-	if !c.Prune || failures != nil {
-		return errors.Join(failures...)
+	if !c.Prune || failures != nil || len(rules) == 0 {
+		return errors.Join(append(failures, files.refusals()...)...)
 	}
 	for _, name := range slices.Sorted(maps.Keys(unlisted)) {
 		if err := remove(ctx, name); err != nil {
@@ -176,7 +175,7 @@ func (c *alertApply) Run(ctx context.Context) error {
 		}
 		fmt.Printf(report, name, "deleted")
 	}
-	return nil
+	return errors.Join(files.refusals()...)
 }
 
 type alertList struct {

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
+
 	"github.com/lanternwatch/shardlog/client"
 	"github.com/lanternwatch/shardlog/internal/alert"
 	"github.com/lanternwatch/shardlog/internal/base/duration"
@@ -24,6 +26,7 @@ type alertTest struct {
 	Rule        string `arg:"" name:"file|rule" help:"A YAML file of rules, or the name of a rule that was applied."`
 	Over        string `default:"1d" help:"How far back to start."`
 	Evaluations int    `default:"1440" help:"The most evaluations for one rule, besides those while an alert is pending. If its period asks for more, they are spread out."`
+	Dataset     string `help:"The dataset that the rules in Prometheus's format read, if not metrics."`
 }
 
 func (c *alertTest) Run(ctx context.Context) error {
@@ -37,7 +40,7 @@ func (c *alertTest) Run(ctx context.Context) error {
 	}
 	var rules []client.Rule
 	if _, statErr := os.Stat(c.Rule); statErr == nil || c.Rule == "-" {
-		rules, err = readRules(c.Rule)
+		rules, err = c.readFile()
 	} else {
 		var status client.RuleStatus
 		status, err = api.Rule(ctx, c.Rule)
@@ -62,20 +65,64 @@ func (c *alertTest) Run(ctx context.Context) error {
 	return nil
 }
 
-func (c *alertTest) backtest(ctx context.Context, api *client.Client, rule client.Rule, over time.Duration, limits quota.Limits) error {
-	text, err := inspect.UntilNow(rule.SQL)
-	if err := cmp.Or(err, inspect.FindGroupingKeys(rule.SQL).Err()); err != nil {
-		return err
+func (c *alertTest) readFile() ([]client.Rule, error) {
+	files, err := readRules(c.Rule)
+	if err != nil {
+		return nil, err
 	}
-	replay := alert.Replay{Limits: limits, Ask: func(ctx context.Context, now time.Time) (*query.Answer, error) {
+	for _, refusal := range files.refusals() {
+		fmt.Println("warning:", refusal)
+	}
+	for i := range files.fromGroups() {
+		files.fromGroups()[i].Dataset = c.Dataset
+	}
+	return files.rules, nil
+}
+
+// asker returns the answer that a rule's query would have had at a time.
+type asker = func(ctx context.Context, now time.Time) (*query.Answer, error)
+
+func askInPromQL(api *client.Client, rule client.Rule) asker {
+	offset, _ := duration.Parse(rule.QueryOffset) // the replay checks the rule before it asks
+	return func(ctx context.Context, now time.Time) (*query.Answer, error) {
+		answer, err := api.PromQL(ctx, client.PromQuery{Query: rule.PromQL, Dataset: rule.Dataset, Time: now.Add(-offset)})
+		if err != nil {
+			return nil, err
+		}
+		decoded := &query.Answer{Warnings: answer.Warnings}
+		for _, sample := range answer.Samples {
+			decoded.Rows = append(decoded.Rows, alert.SeriesRow(labels.FromMap(sample.Labels), sample.Value))
+		}
+		return decoded, nil
+	}
+}
+
+func askerFor(api *client.Client, rule client.Rule) (asker, error) {
+	if rule.PromQL != "" {
+		return askInPromQL(api, rule), nil
+	}
+	text, err := inspect.UntilNow(rule.SQL)
+	return func(ctx context.Context, now time.Time) (*query.Answer, error) {
 		answer, err := api.Query(ctx, client.Query{SQL: text, Now: now, RefuseUnknownFields: rule.UnknownFields != "null", AllowMisspeltFields: true,
 			Unweighted: rule.Weighted != nil && !*rule.Weighted})
 		if err != nil {
 			return nil, err
 		}
 		return decodedAnswer(answer), nil
-	}}
-	if err := replay.Run(ctx, alert.Definition{SQL: rule.SQL, Every: rule.Every, For: rule.For, Labels: rule.Labels, Annotations: rule.Annotations}, over, c.Evaluations); err != nil {
+	}, cmp.Or(err, inspect.FindGroupingKeys(rule.SQL).Err())
+}
+
+func (c *alertTest) backtest(ctx context.Context, api *client.Client, rule client.Rule, over time.Duration, limits quota.Limits) error {
+	ask, err := askerFor(api, rule)
+	if err != nil {
+		return err
+	}
+	replay := alert.Replay{Limits: limits, Ask: ask}
+	definition := alert.Definition{
+		Name: rule.Name, SQL: rule.SQL, PromQL: rule.PromQL, QueryOffset: rule.QueryOffset, Limit: rule.Limit,
+		Every: rule.Every, For: rule.For, KeepFiringFor: rule.KeepFiringFor, Labels: rule.Labels, Annotations: rule.Annotations,
+	}
+	if err := replay.Run(ctx, definition, over, c.Evaluations); err != nil {
 		return err
 	}
 	changes := make([]client.Change, len(replay.Changes))

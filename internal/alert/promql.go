@@ -1,0 +1,105 @@
+package alert
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"math"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/lanternwatch/shardlog/internal/alert/notify"
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/duration"
+	"github.com/lanternwatch/shardlog/internal/base/value"
+	"github.com/lanternwatch/shardlog/internal/event/samples"
+	"github.com/lanternwatch/shardlog/internal/query"
+	"github.com/lanternwatch/shardlog/internal/rules"
+	"github.com/lanternwatch/shardlog/internal/writer"
+)
+
+// A rule in PromQL differs from one in SQL only in how its answer is got, and how a row of that gives labels and values.
+
+// PromQL evaluates an expression at a time. Each row of its answer is a SeriesRow, and it has no Columns.
+// Its errors are recorded, and erasure does not reach those, so they must name no label's value.
+type PromQL func(ctx context.Context, tenant query.Tenant, text string, at time.Time, how query.SampleRequest) (*query.Answer, error)
+
+// promQuery is the query of a rule in PromQL.
+type promQuery struct {
+	text, dataset string
+	offset        time.Duration
+}
+
+func (s *schedule) isPromQL() bool { return s.promql.text != "" }
+
+// takePromQL checks the keys that go with PromQL in a definition as it was written, and puts them in the normalized one.
+func (d *Definition) takePromQL(written Definition, name string) error {
+	offset, err := duration.Parse(cmp.Or(written.QueryOffset, "0s"))
+	switch {
+	case written.PromQL == "" && (written.Dataset != "" || written.QueryOffset != ""):
+		return apierr.New(apierr.BadRequest, `only a rule with "promql" has "dataset" and "query_offset"`)
+	case written.PromQL == "":
+		return nil
+	case written.SQL != "":
+		return apierr.New(apierr.BadRequest, `a rule has either "sql" or "promql"`)
+	case err != nil || offset < 0 || offset > maxDuration:
+		return apierr.New(apierr.BadRequest, `"query_offset" must be a duration from "0s" to "366d"`)
+	}
+	d.PromQL, d.Dataset, d.QueryOffset = written.PromQL, cmp.Or(written.Dataset, samples.DefaultDataset), formatUnlessZero(offset)
+	d.Labels = maps.Clone(d.Labels)
+	delete(d.Labels, rules.OwnerLabel)
+	if d.Labels[rules.RuleLabel] != "" {
+		d.Labels[rules.OwnerLabel] = name
+	}
+	return writer.CheckName(d.Dataset)
+}
+
+func (e *Evaluator) querySeries(ctx context.Context, tenant query.Tenant, q promQuery, at round, timeout time.Duration) (*query.Answer, error) {
+	how := query.SampleRequest{Dataset: q.dataset, Timeout: timeout, ForAlert: true, Round: at.id}
+	answer, err := e.cfg.PromQL(ctx, tenant, q.text, at.now.Std().Add(-q.offset), how)
+	if err == nil {
+		// The rule's window counts from now, with its offset. PromQL counts milliseconds, and leaves out a window's first.
+		answer.Now = at.now.Std().Truncate(time.Millisecond).Add(time.Millisecond)
+	}
+	return answer, err
+}
+
+// SeriesRow returns the row for a series: its value as text, and then each label's name and value.
+// Series differ in their labels, so a table of them all could be far larger.
+func SeriesRow(series labels.Labels, v float64) []value.Value {
+	number := strconv.FormatFloat(v, 'f', -1, 64)
+	if !math.IsNaN(v) && !math.IsInf(v, 0) {
+		number = string(encode(v))
+	}
+	row := append(make([]value.Value, 0, 1+2*series.Len()), value.String(number))
+	series.Range(func(l labels.Label) { row = append(row, value.String(l.Name), value.String(l.Value)) })
+	return row
+}
+
+// splitSeries is split for a SeriesRow. As in Prometheus, the metric's name is no label of the alert.
+func splitSeries(row []value.Value) (labels map[string]string, valuesJSON string) {
+	labels = map[string]string{}
+	for label := range slices.Chunk(row[1:], 2) {
+		labels[label[0].String()] = label[1].String()
+	}
+	valuesJSON = notify.SeriesValues(row[0].String(), labels[notify.MetricName])
+	delete(labels, notify.MetricName)
+	return labels, valuesJSON
+}
+
+// seriesColumns lists the labels that any of some series have.
+func seriesColumns(rows [][]value.Value) (columns []Column) {
+	names := map[string]bool{}
+	for _, row := range rows {
+		for label := range slices.Chunk(row[1:], 2) {
+			names[label[0].String()] = true
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(names)) {
+		columns = append(columns, Column{Name: name, Key: true})
+	}
+	return columns
+}

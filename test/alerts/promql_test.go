@@ -1,0 +1,136 @@
+package alerts
+
+import (
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lanternwatch/shardlog/client"
+	"github.com/lanternwatch/shardlog/test/harness"
+	"github.com/lanternwatch/shardlog/test/standin"
+)
+
+// scrape writes one sample, which is later than all before it. Its labels are pairs of a name and a value.
+func (me tenant) scrape(c *harness.Cluster, metric string, v float64, pairs ...string) {
+	me.t.Helper()
+	time.Sleep(time.Millisecond)
+	sample := standin.Sample{Labels: map[string]string{"__name__": metric}, Millis: time.Now().UnixMilli(), Value: v}
+	for i := 0; i < len(pairs); i += 2 {
+		sample.Labels[pairs[i]] = pairs[i+1]
+	}
+	harness.Eventually(me.t, "the sample is saved", func() error { return standin.WriteSamples(me.t.Context(), c.URL, me.token, "", sample) })
+}
+
+func TestRulesInPromQL(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, "--shards", "4", "--hurry", "--query", "1", "--log", "1", "--blob", "1", "--replicas", "1")
+	for name, test := range map[string]func(*testing.T, *harness.Cluster, tenant){
+		"file": prometheusRuleFile, "refusals": refusalsOfPromQL, "erasure": erasureOfSeries,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(t, c, newTenant(t, c, name))
+		})
+	}
+}
+
+const prometheusRules = `
+groups:
+  - name: disks
+    interval: 1s
+    rules:
+      - {record: "job:used:max", expr: max(used)}
+      - alert: Full (>80%)
+        expr: used > 0.8
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.disk }} is {{ $value | humanizePercentage }} full"}
+      - {alert: Full (>80%), expr: used > 0.95, labels: {severity: page}}
+      - {alert: Broken, expr: "used >"}
+`
+
+func prometheusRuleFile(t *testing.T, c *harness.Cluster, me tenant) {
+	address, _ := startAlertmanager(t, "127.0.0.1:0")
+	hook, file := newReceiver(t), filepath.Join(t.TempDir(), "rules.yml")
+	me.must(os.WriteFile(file, []byte(prometheusRules), 0o600))
+	apply := c.Run(t, me.token, "alert", "apply", file, "--notify", "alertmanager=http://"+address, "--notify", "webhook="+hook.url)
+	apply.Exits(1)
+	apply.Says(`job:used:max: recording rules are not supported`)
+	apply.Says(`Broken: .*parse error`)
+	if out := string(apply.Stdout()); out != "Full_80_ created\nFull_80__2 created\n" {
+		t.Errorf("it printed %q", out)
+	}
+	me.awaitState("Full_80_", "ok") // before the dataset exists
+
+	me.scrape(c, "used", 0.9, "disk", "sda")
+	const ticket = "alertname=Full (>80%) disk=sda severity=ticket shardlog_rule=Full_80_"
+	change := hook.await("firing " + ticket)
+	if change.Values["value"] != "0.9" || change.Annotations["summary"] != "sda is 90% full" || len(change.Positions) == 0 {
+		t.Errorf("got %+v", change)
+	}
+	awaitActive(t, address, ticket+" tenant=file")
+
+	me.must(me.PutSilence(t.Context(), client.Silence{Name: "s", Match: map[string]string{"alertname": "Full (>80%)"}, Until: time.Now().Add(time.Hour)}))
+	me.scrape(c, "used", 0.99, "disk", "sda")
+	if status := me.awaitState("Full_80__2", "firing"); !status.Alerts[0].Silenced {
+		t.Errorf("got %+v", status)
+	}
+	me.scrape(c, "used", 0.1, "disk", "sda")
+	hook.await("firing " + ticket + ", resolved " + ticket)
+	awaitActive(t, address)
+
+	me.scrape(c, "used", 0.85, "disk", "sdb")
+	me.awaitState("Full_80_", "firing")
+	test := c.Run(t, me.token, "alert", "test", "Full_80_", "--over", "2s")
+	test.Exits(0)
+	if out := string(test.Stdout()); !strings.Contains(out, `disk="sdb"`) || !strings.Contains(out, "value=0.85") {
+		t.Errorf("it printed %s", out)
+	}
+}
+
+func refusalsOfPromQL(t *testing.T, c *harness.Cluster, me tenant) {
+	me.scrape(c, "up", 1, "user", "secret", "n", "1")
+	me.scrape(c, "up", 1, "user", "secret", "n", "2")
+	_, err := me.Configure(t.Context(), "metrics", client.Settings{Retention: "1d"})
+	me.must(err)
+	for mention, rule := range map[string]client.Rule{
+		"longer than the retention":   {PromQL: "rate(up[2d])"},
+		"window of 25h":               {PromQL: "rate(up[1h])", QueryOffset: "1d"},
+		"needs an instant vector":     {PromQL: "up[1m]"},
+		"parse error":                 {PromQL: "up{", Paused: true},
+		`match group {user="…"} on t`: {PromQL: "up + on (user) up"},
+	} {
+		rule.Name = "r"
+		_, err := me.PutRule(t.Context(), rule)
+		wantRefusal(t, err, http.StatusBadRequest, "bad_query", mention)
+	}
+	if saved, err := me.PutRule(t.Context(), client.Rule{Name: "day", PromQL: "rate(up[1d])", Every: "1d"}); err != nil || saved.PutWarnings != nil {
+		t.Errorf("a window as long as the retention and the period: %v, %v", err, saved.PutWarnings)
+	}
+	me.put(client.Rule{Name: "scalar", PromQL: "1 / 0"})
+	if alerts := me.awaitState("scalar", "firing").Alerts; len(alerts) != 1 || len(alerts[0].Labels)+len(alerts[0].Values) != 0 {
+		t.Errorf("got %+v", alerts)
+	}
+}
+
+func erasureOfSeries(t *testing.T, c *harness.Cluster, me tenant) {
+	const secret = "grace@example.org"
+	me.scrape(c, "debt", 1, "user", secret, "plan", "gold")
+	me.scrape(c, "debt", 1, "user", "bob", "plan", "gold")
+	const renamed = `sum by (who, plan) (label_replace(debt, "who", "mr-$1", "user", "(.*)")) > 0`
+	me.put(client.Rule{Name: "plain", PromQL: "debt > 0", Every: "1s"})
+	me.put(client.Rule{Name: "computed", PromQL: renamed, Every: "1s"})
+	me.put(client.Rule{Name: "kept", PromQL: "debt > 0", Every: "1s", KeepFiringFor: "30d"})
+	histories := func(pattern string) {
+		for rule, label := range map[string]string{"plain": "user=", "computed": "who=mr-", "kept": "user="} {
+			me.awaitHistory(rule, strings.NewReplacer("SECRET", label+secret, "ERASED", strings.TrimSuffix(label, "mr-")+"[erased]", "BOB", label+"bob").Replace(pattern))
+		}
+	}
+	histories("firing plan=gold BOB, firing plan=gold SECRET")
+	_, err := me.Delete(t.Context(), "metrics", `"user" = '`+secret+`'`, "")
+	me.must(err)
+	histories("firing plan=gold BOB, firing plan=gold ERASED, resolved plan=gold ERASED")
+	awaitErased(t, c, secret)
+}
