@@ -44,8 +44,12 @@ function adjustClock(reply: Response, sentAt: number) {
 }
 
 interface Call {
+  /** What the path is within, if not the native API. */
+  api?: string;
   method?: string;
   body?: unknown;
+  /** Takes the place of body. */
+  form?: URLSearchParams;
   role?: Role | 'nobody';
   signal?: AbortSignal;
   headers?: Record<string, string>;
@@ -61,7 +65,7 @@ const timeoutMs = 45_000;
  */
 export async function call<T>(
   path: string,
-  {method = 'GET', body, role = 'tenant', signal, headers, onReply}: Call = {},
+  {api = 'v1', method = 'GET', body, form, role = 'tenant', signal, headers, onReply}: Call = {},
 ): Promise<T> {
   const token = role === 'nobody' ? null : tokens.get(role);
   const giveUpAt = performance.now() + timeoutMs;
@@ -69,9 +73,9 @@ export async function call<T>(
     const sentAt = Date.now();
     const timeout = AbortSignal.timeout(timeoutMs);
     try {
-      const reply = await fetch(`v1/${path}`, {
+      const reply = await fetch(`${api}/${path}`, {
         method,
-        body: body === undefined ? undefined : toJSON(body),
+        body: body === undefined ? form : toJSON(body),
         headers: role === 'nobody' ? headers : {...headers, Authorization: `Bearer ${token}`},
         signal: signal ? AbortSignal.any([signal, timeout]) : timeout,
       });
@@ -93,7 +97,9 @@ export async function call<T>(
   const content = isJSON ? parseJSON(await reply.text()) : undefined;
   if (reply.ok && isJSON) return content;
 
-  const message = content?.error?.message ?? `HTTP ${reply.status}, with a reply that is not the API's`;
+  // Prometheus's API gives only the text.
+  const said = typeof content?.error === 'string' ? content.error : content?.error?.message;
+  const message = said ?? `HTTP ${reply.status}, with a reply that is not the API's`;
   const isRefused = reply.status === 401 || (reply.status === 403 && role === 'admin');
   if (isRefused && role !== 'nobody' && token === tokens.get(role)) {
     tokens.drop(role);

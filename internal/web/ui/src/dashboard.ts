@@ -1,6 +1,7 @@
 // The document that the page saves as a dashboard. docs/page.md describes it.
 import {call} from './api';
 import {describeUnknown, sift} from './keys';
+import type {PromQuery} from './promql';
 import {loadRevised, saveOver, storedDashboard, type Revised} from './saved';
 import {describeMeasure, groupingsOf, listOf, measuresOf, readSearch, textOf, withParts, type Search} from './search';
 import {messageOf, toJSON} from './values';
@@ -8,10 +9,14 @@ import type {Variable} from './variables';
 
 export const searchKinds = ['chart', 'number', 'top', 'events'] as const;
 export const sqlKinds = ['sql', 'table'] as const;
+export const promKinds = ['promql', 'promql_table'] as const;
 
 export type SearchKind = (typeof searchKinds)[number];
 
-export type Content = {kind: SearchKind; search: Search} | {kind: (typeof sqlKinds)[number]; sql: string};
+export type Content =
+  | {kind: SearchKind; search: Search}
+  | {kind: (typeof sqlKinds)[number]; sql: string}
+  | ({kind: (typeof promKinds)[number]} & PromQuery);
 
 /** A panel that can't be read harms no other, and is saved again as it was. */
 interface Unreadable {
@@ -54,10 +59,13 @@ const maxVariables = 12;
 
 function readContent(raw: any): Content {
   const isSQL = sqlKinds.includes(raw?.kind);
-  if (!isSQL && !searchKinds.includes(raw?.kind))
-    throw new Error(`Its kind must be one of ${[...searchKinds, ...sqlKinds].join(', ')}.`);
-  const misplaced = isSQL ? 'search' : 'sql';
-  if (raw[misplaced]) throw new Error(`A panel of the kind “${raw.kind}” can’t have “${misplaced}”.`);
+  const isPromQL = promKinds.includes(raw?.kind);
+  if (!isSQL && !isPromQL && !searchKinds.includes(raw?.kind))
+    throw new Error(`Its kind must be one of ${[...searchKinds, ...sqlKinds, ...promKinds].join(', ')}.`);
+  const own = isSQL ? ['sql'] : isPromQL ? ['promql', 'dataset'] : ['search'];
+  const misplaced = ['search', 'sql', 'promql', 'dataset'].find((key) => raw[key] && !own.includes(key));
+  if (misplaced) throw new Error(`A panel of the kind “${raw.kind}” can’t have “${misplaced}”.`);
+  if (isPromQL) return {kind: raw.kind, promql: textOf(raw.promql), dataset: textOf(raw.dataset) || undefined};
   return isSQL ? {kind: raw.kind, sql: textOf(raw.sql)} : {kind: raw.kind, search: readSearch(raw.search)};
 }
 

@@ -48,7 +48,7 @@ const tableOf = (select?: Select) => select?.tables.find((table) => table.datase
 const annotated = (rule: Rule) =>
   rule.annotations.explore ? searchOf(new URLSearchParams(rule.annotations.explore)) : undefined;
 
-export const datasetOf = (rule: Rule) => annotated(rule)?.dataset ?? tableOf(pathOf(rule.sql).path.at(-1))?.dataset;
+export const datasetOf = (rule: Rule) => annotated(rule)?.dataset ?? tableOf(pathOf(rule.sql ?? '').path.at(-1))?.dataset;
 
 const fieldOf = (tokens: Token[]) =>
   tokens.length === 1 && !is(tokens[0], 'true', 'false', 'null') ? nameOf(tokens[0]) : undefined;
@@ -188,7 +188,7 @@ function needs(condition: Token[], check: (term: Token[]) => boolean): boolean {
 
 /** originOf needs the fields of datasetOf(rule). */
 export function originOf(rule: Rule, fields: string[]): Origin | undefined {
-  const {path, readers} = pathOf(rule.sql);
+  const {path, readers} = pathOf(rule.sql ?? '');
   const [reader, chosen] = [path.at(-1), annotated(rule)];
   const table = tableOf(reader);
   const asField = (field: string) => ({expression: tokenize(name(field)), isKey: false});

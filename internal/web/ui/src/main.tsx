@@ -12,6 +12,7 @@ import {Alerts} from './views/Alerts';
 import {Cluster} from './views/Cluster';
 import {Dashboards} from './views/Dashboards';
 import {Explore} from './views/Explore';
+import {Metrics} from './views/Metrics';
 import {NewRule} from './views/RuleForm';
 import {SignIn} from './views/SignIn';
 import {Sql} from './views/Sql';
@@ -24,12 +25,13 @@ const views = new Map<string, FunctionComponent<{link: Link}>>([
   ['alerts', Alerts],
   ['new-alert', NewRule],
   ['sql', Sql],
+  ['metrics', Metrics],
   ['trace', Trace],
   ['team', Team],
   ['cluster', Cluster],
 ]);
 
-const menu = {explore: 'Explore', dashboards: 'Dashboards', alerts: 'Alerts', sql: 'SQL', cluster: 'Cluster'};
+const menu = {explore: 'Explore', metrics: 'Metrics', dashboards: 'Dashboards', alerts: 'Alerts', sql: 'SQL', cluster: 'Cluster'};
 
 /** takeToken handles a link with a token, as the demo's is. The token must not stay where people copy from. */
 function takeToken() {
@@ -97,7 +99,7 @@ function App({start}: {start: Start}) {
   const token = tokens.get(role);
   // The menu leads back to the search and the statement that were left.
   const visited = useRef(new Map<string, string>());
-  if (name === 'explore' || name === 'sql') visited.current.set(name, `#${link}`);
+  if (['explore', 'sql', 'metrics'].includes(name)) visited.current.set(name, `#${link}`);
   useEffect(() => {
     document.title = [link.get('dashboard') ?? link.get('rule') ?? link.get('dataset'), 'Shardlog'].filter(Boolean).join(' · ');
   });

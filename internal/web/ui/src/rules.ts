@@ -17,9 +17,15 @@ export const targetTypes = ['webhook', 'alertmanager', 'slack', 'pagerduty'];
 
 export interface Rule {
   name: string;
-  sql: string;
+  /** A rule has either sql or promql. */
+  sql?: string;
+  promql?: string;
+  dataset?: string;
+  query_offset?: string;
   every: string;
   for: string;
+  keep_firing_for?: string;
+  limit?: number;
   unknown_fields?: string;
   erase_labels?: boolean;
   weighted?: boolean;
@@ -56,8 +62,14 @@ export interface RuleChange {
 
 function definitionOf(rule: Rule) {
   const {sql, every, unknown_fields, erase_labels, weighted, paused, labels, annotations, notify} = rule;
-  return {sql, every, for: rule.for, unknown_fields, erase_labels, weighted, paused, labels, annotations, notify};
+  const {promql, dataset, query_offset, keep_firing_for, limit} = rule;
+  const asked = {sql, promql, dataset, query_offset, unknown_fields, weighted, limit};
+  return {...asked, every, for: rule.for, keep_firing_for, erase_labels, paused, labels, annotations, notify};
 }
+
+/** namesOf lists what a silence's alertname may be, to match a rule. */
+export const namesOf = ({name, labels}: Rule) =>
+  labels.shardlog_rule === name && labels.alertname ? [name, labels.alertname] : [name];
 
 export const saveRule = ({content, revision}: Revised<Rule>) =>
   saveOver(storedRule(content.name), {content: definitionOf(content), revision});

@@ -3,8 +3,9 @@ import {useState} from 'preact/hooks';
 import {inTurn, now, query} from '../api';
 import {Await} from '../components/Answered';
 import {useLoad} from '../hooks';
+import {askOver, nameOf} from '../promql';
 import type {Rule} from '../rules';
-import {day, formatDuration, formatSecond, hour, iso} from '../time';
+import {day, formatDuration, formatSecond, hour, iso, parseDuration} from '../time';
 import {label, messageOf, several} from '../values';
 
 const evaluations = 120;
@@ -21,11 +22,12 @@ interface Evaluation {
 function evaluate(rule: Rule, lengthMs: number, signal: AbortSignal): Promise<Evaluation[]> {
   const end = Math.floor(now());
   const times = Array.from({length: evaluations}, (_, i) => end - ((evaluations - 1 - i) * lengthMs) / evaluations);
+  if (rule.promql) return evaluateSeries(rule, times, signal);
   return inTurn(times, async (time): Promise<Evaluation> => {
     signal.throwIfAborted();
     try {
       const body = {
-        sql: rule.sql,
+        sql: rule.sql!,
         now: iso(time),
         until_now: true,
         weighted: rule.weighted,
@@ -41,10 +43,31 @@ function evaluate(rule: Rule, lengthMs: number, signal: AbortSignal): Promise<Ev
   });
 }
 
+async function evaluateSeries(rule: Rule, times: number[], signal: AbortSignal): Promise<Evaluation[]> {
+  const offset = parseDuration(rule.query_offset ?? '') || 0;
+  const query = {promql: rule.promql!, dataset: rule.dataset};
+  const {series, warnings} = await askOver(
+    query,
+    times.map((time) => time - offset),
+    times[1] - times[0],
+    signal,
+  );
+  const present = Map.groupBy(
+    series.flatMap(({labels, points}) => points.map(([time]) => ({labels, time}))),
+    ({time}) => time + offset,
+  );
+  return times.map((time) => {
+    const found = present.get(time) ?? [];
+    const detail = [`${found.length} series`, ...found.slice(0, 5).map(({labels}) => nameOf(labels))].join('\n');
+    return {time, state: found.length > 0 ? 'firing' : 'ok', detail, warnings};
+  });
+}
+
 export function Backtest({rule}: {rule: Rule}) {
-  const [asked, setAsked] = useState<{sql: string; lengthMs: number; run: number}>();
+  const [asked, setAsked] = useState<{text?: string; lengthMs: number; run: number}>();
+  const queryText = rule.sql || rule.promql;
   const button = (lengthMs: number, text: string) => (
-    <button type="button" onClick={() => setAsked({sql: rule.sql, lengthMs, run: (asked?.run ?? 0) + 1})}>
+    <button type="button" onClick={() => setAsked({text: queryText, lengthMs, run: (asked?.run ?? 0) + 1})}>
       {text}
     </button>
   );
@@ -53,13 +76,15 @@ export function Backtest({rule}: {rule: Rule}) {
       <div class="row">
         Run its query over {button(hour, 'the last hour')} {button(day, 'the last day')}
       </div>
-      {asked?.sql === rule.sql && <Timeline key={asked.run} rule={rule} lengthMs={asked.lengthMs} />}
+      {asked && asked.text === queryText && <Timeline key={asked.run} rule={rule} lengthMs={asked.lengthMs} />}
     </div>
   );
 }
 
 function Timeline({rule, lengthMs}: {rule: Rule; lengthMs: number}) {
-  const loaded = useLoad([rule.sql, rule.weighted, rule.unknown_fields], (signal) => evaluate(rule, lengthMs, signal));
+  const loaded = useLoad([rule.sql, rule.promql, rule.dataset, rule.weighted, rule.unknown_fields], (signal) =>
+    evaluate(rule, lengthMs, signal),
+  );
   return (
     <Await loaded={loaded} selfDated>
       {(results) => {

@@ -6,7 +6,7 @@ import {Dialog, Input, Labelled, Table} from '../components/controls';
 import {Pairs} from '../components/Pairs';
 import {useAction} from '../hooks';
 import {useMayEdit} from '../rights';
-import type {Labels, Rule} from '../rules';
+import {namesOf, type Labels, type Rule} from '../rules';
 import {deleteSeen, revisionOfContent} from '../saved';
 import {formatStamp, iso, parseDuration} from '../time';
 
@@ -21,11 +21,10 @@ export const loadSilences = async (signal: AbortSignal) => (await call<{silences
 
 /** isSilenced is about one of a rule's alerts, or without labels about all that it may have. */
 export function isSilenced(silences: Silence[], rule: Rule, labels?: Labels): boolean {
-  const all = new Map(Object.entries({...labels, ...rule.labels, alertname: rule.name}));
-  return silences.some(
-    ({match, until}) =>
-      Date.parse(until) > now() && Object.entries(match).every(([label, value]) => (all.get(label) ?? (labels && '')) === value),
-  );
+  const all = new Map(Object.entries({...labels, ...rule.labels}));
+  const matches = ([label, value]: [string, string]) =>
+    label === 'alertname' ? namesOf(rule).includes(value) : (all.get(label) ?? (labels && '')) === value;
+  return silences.some(({match, until}) => Date.parse(until) > now() && Object.entries(match).every(matches));
 }
 
 function endSilence(silence: Silence) {
@@ -35,10 +34,10 @@ function endSilence(silence: Silence) {
 }
 
 /** Silences lists all of them, or those that can apply to one rule. */
-export function Silences({silences, rule, onChange}: {silences: Silence[]; rule?: string; onChange(): void}) {
+export function Silences({silences, rule, onChange}: {silences: Silence[]; rule?: Rule; onChange(): void}) {
   const {error, run} = useAction();
   const mayEdit = useMayEdit();
-  const shown = silences.filter(({match}) => !rule || (match.alertname ?? rule) === rule);
+  const shown = silences.filter(({match}) => !rule || namesOf(rule).includes(match.alertname ?? rule.name));
   if (shown.length === 0) return null;
   return (
     <section class="card" id="silences">

@@ -5,6 +5,7 @@ import {
   listDashboards,
   loadDashboard,
   markOf,
+  promKinds,
   saveDashboard,
   searchKinds,
   shownBy,
@@ -15,13 +16,19 @@ import {
 } from '../dashboard';
 import {useLoad} from '../hooks';
 import {go, rangeChanges, rangeOf, searchOf, type Link} from '../link';
+import type {PromQuery} from '../promql';
 import {changedByOthers, noRevision, unlessMissing} from '../saved';
 import type {Search} from '../search';
 import {choiceChanges, follows} from '../variables';
 
-/** contentsOf lists the ways in which a search or a statement can be shown. */
-function contentsOf(source: Search | string): Content[] {
+type Source = Search | PromQuery | string;
+
+const kindNames: Record<string, string> = {sql: 'chart, if it has that shape', promql: 'chart', promql_table: 'table'};
+
+/** contentsOf lists the ways in which a search, a query in PromQL or a statement can be shown. */
+function contentsOf(source: Source): Content[] {
   if (typeof source === 'string') return sqlKinds.map((kind) => ({kind, sql: source}));
+  if ('promql' in source) return promKinds.map((kind) => ({kind, ...source}));
   const kinds = searchKinds.filter((kind) => kind !== 'top' || shownBy('chart', source).by);
   return kinds.map((kind) => ({kind, search: shownBy(kind, source)}));
 }
@@ -51,7 +58,7 @@ function placeFor(panels: Panel[], title: string, opened?: Opened): number {
   throw new Error('Choose another title.');
 }
 
-export function AddToDashboard({link, source, onClose}: {link: Link; source: Search | string; onClose(): void}) {
+export function AddToDashboard({link, source, onClose}: {link: Link; source: Source; onClose(): void}) {
   const existing = useLoad([], listDashboards);
   const [name, setName] = useState(link.get('dashboard') ?? '');
   const [kind, setKind] = useState(link.get('kind'));
@@ -101,7 +108,7 @@ export function AddToDashboard({link, source, onClose}: {link: Link; source: Sea
         <Select
           name="kind"
           value={content.kind}
-          options={contents.map(({kind}): [string, string] => [kind, kind === 'sql' ? 'chart, if it has that shape' : kind])}
+          options={contents.map(({kind}): [string, string] => [kind, kindNames[kind] ?? kind])}
           onChange={setKind}
         />
       </Labelled>

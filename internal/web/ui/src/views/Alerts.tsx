@@ -11,12 +11,14 @@ import {datasetOf, investigation, originOf} from '../investigate';
 import {go, href, rangeChanges, searchChanges, type Link} from '../link';
 import {Backtest} from '../panels/Backtest';
 import {Chart} from '../panels/Chart';
+import {Series} from '../panels/Series';
 import {isSilenced, loadSilences, NewSilence, Silences, type Silence} from '../panels/Silences';
+import {promChanges, type PromQuery} from '../promql';
 import {useMayEdit} from '../rights';
 import {saveRule, type Labels, type Rule, type RuleChange, type RuleStatus} from '../rules';
 import {deleteSeen, loadRevised, storedRule, type Revised} from '../saved';
 import {describeEvents, describeMeasure, type Search} from '../search';
-import {formatSecond, formatStamp, minute, parseTime} from '../time';
+import {formatSecond, formatStamp, minute, parseTime, type Range} from '../time';
 import {clip, several, toJSON} from '../values';
 import {EditRule} from './RuleForm';
 
@@ -122,7 +124,7 @@ function OneRule({name, link}: {name: string; link: Link}) {
             onSilence={setSilencing}
             onPause={(paused) => saveRule({...saved, content: {...saved.content, paused}}).then(loaded.reload)}
           >
-            <Silences silences={silences} rule={name} onChange={loaded.reload} />
+            <Silences silences={silences} rule={saved.content} onChange={loaded.reload} />
           </RuleDetail>
         )}
       </Await>
@@ -133,7 +135,7 @@ function OneRule({name, link}: {name: string; link: Link}) {
 }
 
 async function loadOrigin(rule: Rule, signal: AbortSignal) {
-  const dataset = datasetOf(rule);
+  const dataset = rule.promql ? undefined : datasetOf(rule);
   return dataset ? originOf(rule, await loadFieldNames(dataset, signal)) : undefined;
 }
 
@@ -163,8 +165,14 @@ function RuleDetail({rule, revision, changes, silences, link, onEdit, onSilence,
     await deleteSeen(storedRule(rule.name), revision);
     go({view: 'alerts'});
   };
+  const query = rule.promql ? {promql: rule.promql, dataset: rule.dataset} : undefined;
   const investigate = (labels: Labels, time: number) => (
     <>
+      {query && (
+        <a class="investigate" href={href({...promChanges(query), ...rangeChanges(around(time))})}>
+          Investigate
+        </a>
+      )}
       {origin && (
         <a class="investigate" href={href(investigation(rule, origin, labels, time))}>
           Investigate
@@ -202,6 +210,7 @@ function RuleDetail({rule, revision, changes, silences, link, onEdit, onSilence,
         <RuleState {...{rule, silences}} />
         <span class="muted grow">
           every {rule.every}, for {rule.for}
+          {rule.keep_firing_for && `, keeps firing for ${rule.keep_firing_for}`}
           {rule.evaluated_at && ` · last whole answer at ${formatStamp(rule.evaluated_at)} UTC`}
         </span>
         {silence()}
@@ -267,8 +276,9 @@ function RuleDetail({rule, revision, changes, silences, link, onEdit, onSilence,
       )}
       {children}
       {origin?.leftOut.length === 0 && <RecentChart search={origin.ratio ?? origin.search} at={at} />}
+      {query && <RecentSeries query={query} at={at} />}
       <section class="card stack">
-        <pre>{rule.sql}</pre>
+        <pre>{rule.sql ?? rule.promql}</pre>
         <p>
           <Pairs pairs={rule.labels} />
           <Pairs pairs={annotations} />
@@ -305,10 +315,27 @@ function RuleDetail({rule, revision, changes, silences, link, onEdit, onSilence,
   );
 }
 
-/** RecentChart shows the quarter of an hour around a time, unless that is NaN or is in the last few minutes. */
+/** around gives the quarter of an hour around a time, or the last one if that is NaN or is in the last few minutes. */
+const around = (at: number): Range => (at + 3 * minute < now() ? {from: at - 12 * minute, to: at + 3 * minute} : {last: '15m'});
+
+function RecentSeries({query, at}: {query: PromQuery; at: number}) {
+  const clock = useClock(around(at), true);
+  const over = (range: Range) => ({...promChanges(query), ...rangeChanges(range)});
+  return (
+    <section class="card" id="recent">
+      <h2>
+        <a href={href(over(clock.range))}>
+          Its series {'from' in clock.range ? `around ${formatSecond(at)}` : 'in the last 15 minutes'}
+        </a>
+      </h2>
+      <Series {...{query, clock}} onDrag={(box) => go(over(box))} />
+    </section>
+  );
+}
+
 function RecentChart({search, at}: {search: Search; at: number}) {
-  const isPast = at + 3 * minute < now();
-  const clock = useClock(isPast ? {from: at - 12 * minute, to: at + 3 * minute} : {last: '15m'}, true);
+  const clock = useClock(around(at), true);
+  const isPast = 'from' in clock.range;
   return (
     <section class="card" id="recent">
       <h2>

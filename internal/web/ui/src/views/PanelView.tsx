@@ -10,7 +10,9 @@ import {Chart} from '../panels/Chart';
 import {Events} from '../panels/Events';
 import {TopValues, Total} from '../panels/figures';
 import {HeatMap} from '../panels/HeatMap';
+import {Series} from '../panels/Series';
 import {Statement} from '../panels/Statement';
+import {promChanges} from '../promql';
 import {describeEvents, withFilters, type Filter, type Search} from '../search';
 import {toJSON} from '../values';
 import {ignoredFields} from '../variables';
@@ -66,6 +68,19 @@ function PanelContent({panel, chosen, link, clock}: Props) {
       <>
         {heading({view: 'sql', sql: panel.sql, filter: chosen.map((filter) => toJSON(filter))}, panel.sql)}
         <Statement sql={panel.sql} clock={clock} variables={chosen} only={panel.kind === 'table' ? 'table' : 'chart'} />
+      </>
+    );
+  }
+  if ('promql' in panel) {
+    const query = {promql: panel.promql, dataset: panel.dataset};
+    const asTable = panel.kind === 'promql_table';
+    return (
+      <>
+        {heading(
+          {...promChanges(query), tab: asTable ? 'table' : '', filter: chosen.map((filter) => toJSON(filter))},
+          panel.promql,
+        )}
+        <Series {...{query, clock, asTable}} variables={chosen} />
       </>
     );
   }

@@ -9,6 +9,7 @@ import {originOf} from '../investigate';
 import {go, searchOf, type Link} from '../link';
 import {Backtest} from '../panels/Backtest';
 import {Chart} from '../panels/Chart';
+import {Series} from '../panels/Series';
 import {ruleSQL, saveAfterWarnings, targetTypes, type Rule} from '../rules';
 import {noRevision, type Revised} from '../saved';
 import {describeEvents, describeMeasure, groupingsOf} from '../search';
@@ -26,6 +27,14 @@ function RuleSettings({rule, onChange}: {rule: Rule; onChange(rule: Rule): void}
         </Labelled>
         <Labelled text="Fire once it has held for">
           <Input name="for" value={rule.for} onInput={(text) => onChange({...rule, for: text})} required />
+        </Labelled>
+        <Labelled text="Keep firing for">
+          <Input
+            name="keep_firing_for"
+            placeholder="0s"
+            value={rule.keep_firing_for ?? ''}
+            onInput={(text) => onChange({...rule, keep_firing_for: text || undefined})}
+          />
         </Labelled>
       </div>
       {notify.map((target, i) => (
@@ -67,6 +76,19 @@ function RuleSettings({rule, onChange}: {rule: Rule; onChange(rule: Rule): void}
   );
 }
 
+function QueryBox({rule, onChange}: {rule: Rule; onChange(rule: Rule): void}) {
+  const [key, label] = rule.promql === undefined ? (['sql', 'SQL'] as const) : (['promql', 'PromQL'] as const);
+  return (
+    <textarea
+      name={key}
+      aria-label={label}
+      rows={key === 'sql' ? 8 : 3}
+      value={rule[key]}
+      onInput={(e) => onChange({...rule, [key]: e.currentTarget.value})}
+    />
+  );
+}
+
 export function EditRule({saved, onSaved, onClose}: {saved: Revised<Rule>; onSaved(): void; onClose(): void}) {
   const [draft, setDraft] = useState(saved.content);
   const {explore, ...annotations} = draft.annotations;
@@ -78,13 +100,7 @@ export function EditRule({saved, onSaved, onClose}: {saved: Revised<Rule>; onSav
     saveAfterWarnings({...saved, content: outgrowsLink ? {...draft, annotations} : draft}, saved.content).then(onSaved);
   return (
     <Dialog title={`Edit ${draft.name}`} action="Save" isChanged={isChanged} onSubmit={save} onClose={onClose}>
-      <textarea
-        name="sql"
-        aria-label="SQL"
-        rows={8}
-        value={draft.sql}
-        onInput={(e) => setDraft({...draft, sql: e.currentTarget.value})}
-      />
+      <QueryBox rule={draft} onChange={setDraft} />
       {outgrowsLink && (
         <p class="notice">Saving removes the annotation “explore”, since the new statement asks about other events.</p>
       )}
@@ -93,21 +109,67 @@ export function EditRule({saved, onSaved, onClose}: {saved: Revised<Rule>; onSav
   );
 }
 
-const blankRule: Rule = {name: '', sql: '', every: '1m', for: '0s', labels: {}, annotations: {}, notify: []};
+const blankRule: Rule = {name: '', every: '1m', for: '0s', labels: {}, annotations: {}, notify: []};
+
+/** useCreation asks before a changed form is left, unless its rule has been created. */
+function useCreation(isChanged: boolean) {
+  const isSaved = useRef(false);
+  useUnsaved((next) => !isSaved.current && next.get('view') !== 'new-alert' && isChanged);
+  const create = async (rule: Rule) => {
+    await saveAfterWarnings({content: rule, revision: noRevision});
+    isSaved.current = true;
+    go({view: 'alerts', rule: rule.name});
+  };
+  return {...useAction(), create};
+}
+
+function NameAndCreate({rule, disabled, onName}: {rule: Rule; disabled: boolean; onName(name: string): void}) {
+  return (
+    <div class="row end">
+      <Input name="name" placeholder="The rule’s name" value={rule.name} onInput={onName} required />
+      <button class="primary" disabled={disabled}>
+        Create
+      </button>
+    </div>
+  );
+}
 
 export function NewRule({link}: {link: Link}) {
+  return link.has('promql') ? <NewRuleInPromQL key={String(link)} link={link} /> : <NewRuleOfSearch link={link} />;
+}
+
+function NewRuleInPromQL({link}: {link: Link}) {
+  const query = {promql: link.get('promql')!, dataset: link.get('dataset') ?? undefined};
+  const [rule, setRule] = useState<Rule>({...blankRule, ...query});
+  const {busy, error, run, create} = useCreation(toJSON(rule) !== toJSON({...blankRule, ...query}));
+  const clock = useClock({last: '1h'}, false);
+  return (
+    <main class="stack narrow">
+      <h1>New alert</h1>
+      <form class="card stack" onSubmit={submitting(() => run(() => create(rule)))}>
+        <h2>The last hour</h2>
+        <Series {...{query, clock}} onDrag={() => {}} />
+        <p class="muted">
+          Each series of the answer is an alert, so end the query with a comparison, such as <code>&gt; 0.05</code>.
+        </p>
+        <QueryBox rule={rule} onChange={setRule} />
+        <Backtest rule={rule} />
+        <RuleSettings rule={rule} onChange={setRule} />
+        <Failure error={error} />
+        <NameAndCreate rule={rule} disabled={busy} onName={(name) => setRule({...rule, name})} />
+      </form>
+    </main>
+  );
+}
+
+function NewRuleOfSearch({link}: {link: Link}) {
   const search = {...searchOf(link), also: undefined};
   const checked = useChecked(search, 0);
   const [window, setWindow] = useState('5m');
   const [comparison, setComparison] = useState('>');
   const [thresholdText, setThresholdText] = useState('');
   const [settings, setSettings] = useState(blankRule);
-  const isSaved = useRef(false);
-  useUnsaved(
-    (next) =>
-      !isSaved.current && next.get('view') !== 'new-alert' && (thresholdText !== '' || toJSON(settings) !== toJSON(blankRule)),
-  );
-  const {busy, error, run} = useAction();
+  const {busy, error, run, create} = useCreation(thresholdText !== '' || toJSON(settings) !== toJSON(blankRule));
 
   const windowMs = parseDuration(window);
   const threshold = thresholdText.trim() === '' ? NaN : Number(thresholdText);
@@ -118,9 +180,7 @@ export function NewRule({link}: {link: Link}) {
 
   const save = async () => {
     if (!sql) throw new Error('The threshold must be a number.');
-    await saveAfterWarnings({content: rule, revision: noRevision});
-    isSaved.current = true;
-    go({view: 'alerts', rule: rule.name});
+    await create(rule);
   };
   return (
     <main class="stack narrow">
@@ -147,18 +207,7 @@ export function NewRule({link}: {link: Link}) {
         {sql && <Backtest rule={rule} />}
         <RuleSettings rule={settings} onChange={setSettings} />
         <Failure error={error} />
-        <div class="row end">
-          <Input
-            name="name"
-            placeholder="The rule’s name"
-            value={rule.name}
-            onInput={(name) => setSettings({...settings, name})}
-            required
-          />
-          <button class="primary" disabled={busy || !checked.search}>
-            Create
-          </button>
-        </div>
+        <NameAndCreate rule={rule} disabled={busy || !checked.search} onName={(name) => setSettings({...settings, name})} />
       </form>
     </main>
   );
