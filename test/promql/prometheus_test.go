@@ -113,7 +113,8 @@ func startPrometheus(t *testing.T, target, to, token string) api {
 	var address [][]byte
 	harness.Eventually(t, "Prometheus listens", func() error {
 		out, _ := os.ReadFile(log)
-		if address = regexp.MustCompile(`msg="Listening on".* address=(\S+)`).FindSubmatch(out); address == nil {
+		address = regexp.MustCompile(`msg="Listening on".* address=(\S+)`).FindSubmatch(out)
+		if address == nil {
 			return fmt.Errorf("it says %s", out)
 		}
 		return nil

@@ -96,7 +96,8 @@ func (l *labeler) labelsOf(labels []samples.Label, attributes []attribute, overr
 		if n > 1 {
 			label.Value = l.join(attributes[:n])
 		}
-		if attributes = attributes[n:]; label.Value != "" {
+		attributes = attributes[n:]
+		if label.Value != "" {
 			labels = append(labels, label)
 		}
 	}

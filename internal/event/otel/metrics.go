@@ -218,10 +218,11 @@ func (t *Translation) addSummary(name string, point *[fieldNumbers]part) {
 // hasField takes a message that split has read.
 func hasField(data []byte, number protowire.Number) bool {
 	for len(data) > 0 {
-		var tag protobuf.Tag
-		if tag, _, _, data = protobuf.Next(data); tag.Number() == number {
+		tag, _, _, rest := protobuf.Next(data)
+		if tag.Number() == number {
 			return true
 		}
+		data = rest
 	}
 	return false
 }
@@ -235,7 +236,8 @@ func (t *Translation) fixed64s(items []byte, number protowire.Number) (all []uin
 	all = make([]uint64, 0, len(items)/8)
 	for len(items) > 0 {
 		tag, single, packed, rest := protobuf.Next(items)
-		switch items = rest; {
+		items = rest
+		switch {
 		case tag.Number() != number:
 		case tag.Type() == protowire.Fixed64Type:
 			all = append(all, single)
@@ -264,7 +266,8 @@ func (t *Translation) add(name string, v float64) {
 	for _, l := range t.sample {
 		size += bytesPerLabel + len(l.Name) + len(l.Value)
 	}
-	if t.bytes += size; t.bytes > event.MaxBodyBytes {
+	t.bytes += size
+	if t.bytes > event.MaxBodyBytes {
 		t.Fail(ErrTooLarge)
 	}
 	if t.point.stale {
