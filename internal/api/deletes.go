@@ -57,6 +57,10 @@ func (s *server) delete(limited context.Context, r *http.Request, grant control.
 		matches, err := s.DryRuns.DryRun(ctx, query.DryRun{Tenant: reader(grant), Dataset: d.Dataset, Where: d.Where, Resolved: meaning.Resolved, Dialect: meaning.Dialect, Timeout: rehearsalTimeout, InDoubt: true})
 		return matches.Matched, matches.Warnings, err
 	}
+	d.CountContested = func(ctx context.Context, meaning shard.Meaning) (int64, error) {
+		matches, err := s.DryRuns.DryRun(ctx, query.DryRun{Tenant: reader(grant), Dataset: d.Dataset, Where: d.Where, Resolved: meaning.Resolved, Dialect: meaning.Dialect, Timeout: rehearsalTimeout, Contested: true})
+		return matches.Matched, err
+	}
 	if body.DryRun {
 		return s.dryRun(r.Context(), limited, grant, d)
 	}

@@ -88,6 +88,9 @@ func (c *Client) Check(ctx context.Context, id shard.DatasetID, d Deletion) (Che
 	if err == nil && !d.Force {
 		err = c.checkDoubts(ctx, id, shards, d, meaning, condition)
 	}
+	if err == nil && d.Positions == nil {
+		err = c.checkRepeats(ctx, id, d, meaning, condition)
+	}
 	if len(qualified) > 0 && apierr.Is(err, apierr.BadQuery) {
 		err = meaningFault{err}
 	}

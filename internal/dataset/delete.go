@@ -42,6 +42,8 @@ type Deletion struct {
 	Count func(ctx context.Context, where string, meaning shard.Meaning) (int64, error)
 	// CountInDoubt, if set, counts the matching events that PostgreSQL may keep.
 	CountInDoubt func(context.Context, shard.Meaning) (count int64, reasons []string, err error)
+	// CountContested, if set, counts the samples that match and that outrank another value.
+	CountContested func(context.Context, shard.Meaning) (int64, error)
 
 	// mayPredateDialect is set for the repeat of a delete that may have been accepted before cluster version 4.
 	mayPredateDialect bool

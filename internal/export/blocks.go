@@ -165,6 +165,7 @@ func (e *Export) selectRows(ctx context.Context, s source, b *openBlock, memory 
 	if err != nil {
 		return err
 	}
+	in.Hidden = e.withRepeats(s, in.Hidden)
 	b.hidden, b.filtered = in.Hidden, e.where != nil
 	if b.filtered {
 		b.matching, err = engine.Hide(ctx, in, e.where)

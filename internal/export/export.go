@@ -30,6 +30,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/engine"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/query"
+	"github.com/lanternwatch/shardlog/internal/query/scan"
 	"github.com/lanternwatch/shardlog/internal/replay"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/sql"
@@ -56,6 +57,7 @@ const (
 // Queries is the query node.
 type Queries interface {
 	Query(context.Context, query.Tenant, query.Request) (*query.Answer, error)
+	Repeats(context.Context, *scan.Job, []scan.Snapshot, sql.Range) (scan.RowSets, error)
 	BeginLongWork(query.Tenant) (memory *budget.Account, cpu *sched.Job, end func())
 }
 
@@ -106,6 +108,7 @@ type Export struct {
 	// deletes has the conditions that were last parsed.
 	deletes     map[deleteKey]*engine.Criterion
 	deleteBytes int
+	repeats     scan.RowSets
 	// blocks are those that have a row to export.
 	blocks []source
 	fields map[string]*fieldTypes
@@ -151,6 +154,9 @@ func (x *Exporter) Start(ctx context.Context, tenant query.Tenant, name, where s
 	}
 	if e.where != nil && !e.conditionStands() {
 		return nil, apierr.New(apierr.Unavailable, "the fields in the condition changed while the export began: try again")
+	}
+	if err := e.findRepeats(ctx, cpu); err != nil {
+		return nil, refusal(err)
 	}
 	if err := e.survey(ctx); err != nil {
 		return nil, refusal(err)

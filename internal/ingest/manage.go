@@ -63,11 +63,12 @@ type Deletion struct {
 	// Force accepts a condition that names fields or types which the dataset has not had.
 	Force bool
 	// The rest are as in dataset.Deletion.
-	Positions    map[logtypes.Shard]logtypes.Position
-	Rehearse     func(context.Context, shard.Meaning) error
-	WasRehearsed func(shard.Meaning)
-	Count        func(ctx context.Context, where string, meaning shard.Meaning) (int64, error)
-	CountInDoubt func(context.Context, shard.Meaning) (count int64, reasons []string, err error)
+	Positions      map[logtypes.Shard]logtypes.Position
+	Rehearse       func(context.Context, shard.Meaning) error
+	WasRehearsed   func(shard.Meaning)
+	Count          func(ctx context.Context, where string, meaning shard.Meaning) (int64, error)
+	CountInDoubt   func(context.Context, shard.Meaning) (count int64, reasons []string, err error)
+	CountContested func(context.Context, shard.Meaning) (int64, error)
 }
 
 // Delete returns the delete's position in each shard.
@@ -80,7 +81,7 @@ func (n *Node) Delete(ctx context.Context, t Tenant, d Deletion) (map[logtypes.S
 	defer cancel()
 	positions, err := n.datasets.Delete(ctx, id, dataset.Deletion{
 		Where: d.Where, Key: d.Key, KeyTime: clock.KeyTime(d.Key), Force: d.Force, Caller: t.TokenID, Limits: n.cfg.Limits(t.ID),
-		Positions: d.Positions, Rehearse: d.Rehearse, WasRehearsed: d.WasRehearsed, Count: d.Count, CountInDoubt: d.CountInDoubt,
+		Positions: d.Positions, Rehearse: d.Rehearse, WasRehearsed: d.WasRehearsed, Count: d.Count, CountInDoubt: d.CountInDoubt, CountContested: d.CountContested,
 		Charge: func() (func(), error) {
 			return func() { n.Refund(t, quota.DeletesPerSecond, 1) }, n.Take(t, quota.DeletesPerSecond, 1)
 		},
@@ -97,7 +98,9 @@ func (n *Node) CheckDelete(ctx context.Context, t Tenant, d Deletion) (shard.Mea
 	}
 	ctx, cancel := context.WithTimeout(ctx, manageTimeout)
 	defer cancel()
-	checked, err := n.datasets.Check(ctx, id, dataset.Deletion{Where: d.Where, Force: d.Force, Count: d.Count, CountInDoubt: d.CountInDoubt, Limits: n.cfg.Limits(t.ID)})
+	checked, err := n.datasets.Check(ctx, id, dataset.Deletion{
+		Where: d.Where, Force: d.Force, Count: d.Count, CountInDoubt: d.CountInDoubt, CountContested: d.CountContested, Limits: n.cfg.Limits(t.ID),
+	})
 	return checked.Meaning, classify(err)
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/pool"
 	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/dataset"
 	"github.com/lanternwatch/shardlog/internal/event"
 	"github.com/lanternwatch/shardlog/internal/event/samples"
 	"github.com/lanternwatch/shardlog/internal/quota"
@@ -134,31 +135,16 @@ func (n *Node) admitSamples(ctx context.Context, id shard.DatasetID) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	takes, err := n.takesSamples(ctx, id)
+	holding, err := n.datasets.Holds(ctx, id)
 	switch {
 	case err != nil && took: // The batch may be for another shard.
 		return nil
 	case err != nil:
 		return apierr.New(apierr.Unavailable, "the dataset cannot be read at present: %w", err)
 	}
-	n.sampleDatasets.note(id, takes)
-	if !takes {
+	n.sampleDatasets.note(id, holding != dataset.HoldsEvents)
+	if holding == dataset.HoldsEvents {
 		return apierr.New(apierr.BadRequest, "the dataset %q has events that are not samples: name another in the header Shardlog-Dataset", id.Name)
 	}
 	return nil
-}
-
-func (n *Node) takesSamples(ctx context.Context, id shard.DatasetID) (bool, error) {
-	isEmpty := true
-	for i, span := 0, uint32(1); i < int(span); i++ {
-		q := shard.AskSamples{Dataset: id}
-		if _, err := shard.Ask(ctx, n.datasets.Log, n.datasets.Layout.ReadSet(id, span)[i], &q); err != nil || q.HasSamples {
-			return q.HasSamples, err
-		}
-		isEmpty = isEmpty && !q.HasBlocks
-		if i == 0 {
-			span = q.Span
-		}
-	}
-	return isEmpty, nil
 }

@@ -34,6 +34,8 @@ type DryRun struct {
 	Timeout  time.Duration
 	// InDoubt counts only the matches that PostgreSQL may keep.
 	InDoubt bool `json:",omitempty"`
+	// Contested counts only the samples that outrank another value. It needs cluster version 4.
+	Contested bool `json:",omitempty"`
 	// Dialect is the one that the delete would be stored in. c1638c7 sends none, and stores sql.DialectTyped.
 	Dialect uint8 `json:",omitempty"`
 }

@@ -173,6 +173,9 @@ func (n *Node) runPlan(ctx context.Context, tenant Tenant, req Request, plan *sq
 		SQL: req.SQL, Fragment: req.fragment, Resolved: req.options.Over(resolved), Params: req.Params, Now: plan.Now, Round: req.Round,
 		MemoryBytes: cmp.Or(tenant.Limits.Get(quota.QueryMemoryBytes), n.queryMemory), NoResultCache: req.NoResultCache,
 	}
+	if req.checked != nil && req.checked.Contested {
+		whole.Together, whole.OnlyContested = true, true
+	}
 	if req.foreseen {
 		return nil, n.mention(ctx, whole, plan)
 	}

@@ -9,11 +9,13 @@ import (
 	"github.com/lanternwatch/shardlog/internal/admit"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/event/samples"
 	"github.com/lanternwatch/shardlog/internal/query/leaf"
 	"github.com/lanternwatch/shardlog/internal/query/scan"
 	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/sql"
 	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
@@ -134,6 +136,11 @@ func missingSamples(shards []logtypes.Shard) *apierr.Error {
 	f := missing(shards)
 	f.Message = "some of the dataset's shards cannot be read: try again"
 	return f
+}
+
+// Repeats is scan.Scanner's, for work that has snapshots of its own, and their blocks' times in a range.
+func (n *Node) Repeats(ctx context.Context, job *scan.Job, snapshots []scan.Snapshot, window sql.Range) (scan.RowSets, error) {
+	return n.scanner.Repeats(ctx, job, scan.SampleParts(snapshots, window, []block.KeyRange{block.AllKeys}), block.AllKeys)
 }
 
 // maxTriesTogether allows for a dataset that gains shards meanwhile.

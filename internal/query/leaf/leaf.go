@@ -150,7 +150,7 @@ func (v *visit) scan(ctx context.Context, snapshots []scan.Snapshot, resources R
 	job := &scan.Job{
 		Dataset: v.req.Dataset, Plan: resources.Plan, CPU: resources.CPU, Memory: resources.Memory,
 		ReadTimeout: v.req.ReadTimeout, NoResultCache: v.req.NoResultCache, Spreader: resources.Spreader,
-		Held: v.req.Hold.IsSet(), Hedge: v.req.Hedge, WarmOnly: v.req.WarmOnly, ForRule: v.req.Round != 0,
+		Held: v.req.Hold.IsSet(), Hedge: v.req.Hedge, WarmOnly: v.req.WarmOnly, ForRule: v.req.Round != 0, OnlyContested: v.req.OnlyContested,
 	}
 	// Each round ends the loop, fails a shard, or uses up a renewal.
 	for round := 0; ; round++ {

@@ -71,7 +71,8 @@ type Request struct {
 	// sure to be there for only as long as Hold lasts.
 	ListOnly bool
 	// Together has the coordinator read all the shards itself: see samples.go. It is never sent.
-	Together bool
+	// OnlyContested needs it, and is as in scan.Job.
+	Together, OnlyContested bool
 	// Ask is how the partial result is to be encoded.
 	Ask engine.Ask
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/lanternwatch/shardlog/internal/admit/budget"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/block"
@@ -17,20 +18,43 @@ import (
 
 // A series has one sample for each millisecond. So before SQL reads samples, their repeats are found, and the scan hides those too.
 
-// rowSets has some rows of some blocks.
-type rowSets map[*shard.Block]engine.RowSet
+// RowSets has some rows of some blocks.
+type RowSets map[*shard.Block]engine.RowSet
+
+func (s RowSets) add(b *shard.Block, row uint32, memory *budget.Account) (err error) {
+	rows := s[b]
+	if rows == nil {
+		rows = make(engine.RowSet, (b.Rows+63)/64)
+		s[b], err = rows, memory.Grow(int64(8*len(rows)))
+	}
+	rows[row/64] |= 1 << (row % 64)
+	return err
+}
+
+// With returns a block's rows together with some others, and changes neither.
+func (s RowSets) With(b *shard.Block, others engine.RowSet) engine.RowSet {
+	if s[b] == nil {
+		return others
+	}
+	both := slices.Clone(s[b])
+	for w, word := range others {
+		both[w] |= word
+	}
+	return both
+}
 
 // scanSamples is ScanHere for snapshots that have samples.
-func (s *Scanner) scanSamples(ctx context.Context, job *Job, parts []Part) (Result, error) {
+func (s *Scanner) scanSamples(ctx context.Context, job *Job, parts []Part) (_ Result, err error) {
 	keys := keysFor(job.Plan.Filter)
 	parts = slices.DeleteFunc(parts, func(p Part) bool { return p.Block.IsSamples() && !p.Block.Keys.Overlaps(keys) })
-	memory := job.Memory.Part()
-	defer memory.Close()
 	finding, scanning := *job, *job
-	finding.Plan, finding.Memory, scanning.repeats = nil, memory, rowSets{}
-	err := s.FindRepeats(ctx, &finding, parts, keys, func(r series.Repeat) error {
-		return scanning.repeats.add(parts[r.Block].Block, r.Row.Row, memory.Grow)
-	})
+	finding.Plan, finding.Memory = nil, job.Memory.Part()
+	defer finding.Memory.Close()
+	if job.OnlyContested {
+		parts, scanning.repeats, err = s.allButContested(ctx, &finding, parts, keys)
+	} else {
+		scanning.repeats, err = s.Repeats(ctx, &finding, parts, keys)
+	}
 	if failure, unreadable := errors.AsType[*BlockError](err); unreadable {
 		return Result{Failures: map[logtypes.Shard]Failure{failure.Shard: failure.Failure}}, nil
 	} else if err != nil {
@@ -39,27 +63,33 @@ func (s *Scanner) scanSamples(ctx context.Context, job *Job, parts []Part) (Resu
 	return s.scanParts(ctx, &scanning, parts)
 }
 
-func (s rowSets) add(b *shard.Block, row uint32, charge func(bytes int64) error) (err error) {
-	rows := s[b]
-	if rows == nil {
-		rows = make(engine.RowSet, (b.Rows+63)/64)
-		s[b], err = rows, charge(int64(8*len(rows)))
+// Repeats returns the samples among some parts that do not count, and that have keys in a range. They stay
+// charged to the job, which needs no Plan. If a block can't be read, the error has a *BlockError.
+func (s *Scanner) Repeats(ctx context.Context, job *Job, parts []Part, keys block.KeyRange) (RowSets, error) {
+	repeats := RowSets{}
+	return repeats, s.findRepeats(ctx, job, parts, keys, func(r series.Repeat) error { return repeats.add(parts[r.Block].Block, r.Row.Row, job.Memory) })
+}
+
+// allButContested returns the parts that have samples which outrank another value, and all their other rows.
+func (s *Scanner) allButContested(ctx context.Context, job *Job, parts []Part, keys block.KeyRange) ([]Part, RowSets, error) {
+	sets := RowSets{}
+	err := s.findRepeats(ctx, job, parts, keys, func(r series.Repeat) error {
+		if !r.Differs {
+			return nil
+		}
+		return sets.add(parts[r.Winner.Block].Block, r.Winner.Row, job.Memory)
+	})
+	for b, rows := range sets {
+		for w := range rows {
+			rows[w] ^= 1<<min(int(b.Rows)-64*w, 64) - 1
+		}
 	}
-	rows[row/64] |= 1 << (row % 64)
-	return err
+	return slices.DeleteFunc(parts, func(p Part) bool { return sets[p.Block] == nil }), sets, err
 }
 
 // leftOut returns the rows of a task's block that the scan passes over.
 func (r *run) leftOut(t *task) engine.RowSet {
-	hidden, repeats := t.hidden.set(t.Block), r.repeats[t.Block]
-	if repeats == nil {
-		return hidden
-	}
-	both := slices.Clone(repeats)
-	for w, word := range hidden {
-		both[w] |= word
-	}
-	return both
+	return r.repeats.With(t.Block, t.hidden.set(t.Block))
 }
 
 // keysFor covers the series that can pass a filter.
@@ -80,9 +110,9 @@ func keysFor(filter *sql.Expr) block.KeyRange {
 	return block.AllKeys
 }
 
-// FindRepeats calls found for each repeat that has a key in a range. Its blocks are numbered as the parts are, among which those
-// of other events are passed over. The job needs no Plan. If a block can't be read, the error has a *BlockError.
-func (s *Scanner) FindRepeats(ctx context.Context, job *Job, parts []Part, keys block.KeyRange, found func(series.Repeat) error) error {
+// findRepeats calls found for each repeat that has a key in a range. Its blocks are numbered as the parts are, among which those
+// of other events are passed over.
+func (s *Scanner) findRepeats(ctx context.Context, job *Job, parts []Part, keys block.KeyRange, found func(series.Repeat) error) error {
 	var extents []series.Extent
 	for i, p := range parts {
 		if b := p.Block; b.IsSamples() {

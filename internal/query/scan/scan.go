@@ -97,9 +97,11 @@ type Job struct {
 	ForRule bool
 	// WarmOnly is as in leaf.Request.
 	WarmOnly bool
+	// OnlyContested passes over all samples but those that outrank another value.
+	OnlyContested bool
 
-	// repeats has the samples that do not count.
-	repeats rowSets
+	// repeats has the samples that are passed over.
+	repeats RowSets
 }
 
 // Stats count what went into a result.
