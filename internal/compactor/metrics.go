@@ -14,6 +14,7 @@ type metrics struct {
 	wasted, restamped            prometheus.Counter
 	searched, helped             prometheus.Counter
 	clustered, regrouped, missed prometheus.Counter
+	ofSamples                    prometheus.Counter
 	debt                         prometheus.Gauge
 
 	summaries                                       *prometheus.CounterVec
@@ -38,6 +39,7 @@ func newMetrics(reg prometheus.Registerer, stock func() summaryStock) metrics {
 		helped:    counter("helped_blocks_total", "Blocks that query nodes searched for deleted rows."),
 		clustered: counter("clustered_blocks_total", "Blocks written that are clustered by keys."),
 		regrouped: counter("regrouped_blocks_total", "Blocks written that are a bucket of the field that deletes name."),
+		ofSamples: counter("sample_blocks_total", "Blocks written that are of samples, merged by series."),
 		missed:    counter("missed_blocks_total", "Blocks that a search passed over by their bucket."),
 		debt: with.NewGauge(prometheus.GaugeOpts{
 			Name: "shardlog_compaction_debt_blocks", Help: "Blocks whose compaction is due and has not begun."}),
@@ -67,6 +69,9 @@ func newMetrics(reg prometheus.Registerer, stock func() summaryStock) metrics {
 
 func (m *metrics) countLayouts(written []*block.Block) {
 	for _, b := range written {
+		if b.Series > 0 {
+			m.ofSamples.Inc()
+		}
 		if b.Clustered() {
 			m.clustered.Inc()
 		}

@@ -39,6 +39,7 @@ func newMetrics(n *Node, registry prometheus.Registerer) *metrics {
 	gauge("cache_disk_bytes", "Disk that the cache holds.", func() int64 { return stats().DiskBytes })
 	counter("cache_disk_hits_total", "Columns read from the disk cache.", func() int64 { return stats().DiskHits })
 	counter("cache_evictions_total", "Cache entries dropped for lack of room.", func() int64 { return stats().Evictions })
+	counter("repeated_samples_total", "Samples that a read passed over as repeats.", func() int64 { return n.scanner.RepeatedSamples.Load() })
 	counter("fetches_total", "Reads from the blob service.", func() int64 { return stats().Fetches })
 	counter("fetched_bytes_total", "Bytes read from the blob service.", func() int64 { return stats().FetchedBytes })
 	f.NewGaugeFunc(prometheus.GaugeOpts(opts("core_wait_ratio", "Time that the node's threads wait for a core, for each second that they run.")), n.cpu.CoreWait)

@@ -35,6 +35,7 @@ type SampleReader struct {
 	// These sum up the selections so far. earliest is in nanoseconds.
 	series, earliest int64
 	stats            Stats
+	selections       []*series.Selection
 }
 
 // Yield lets other queries have the processor, if this one has had its turn. Call it every few milliseconds of work.
@@ -66,7 +67,7 @@ func (r *SampleReader) Select(ctx context.Context, s series.Selector, withSample
 	const chargeStep = 32 << 10
 	kept, charged := 0, 0
 	found := series.NewSelection(s.Matchers, func(labels []series.Label) { kept += onSeries(labels) })
-	found.WithoutSamples = !withSamples
+	found.WithoutSamples, r.selections = !withSamples, append(r.selections, found)
 	err := r.each(ctx, &s, func(ctx context.Context, b *scan.SampleBlock) error {
 		err := addBlock(ctx, found, b)
 		if err == nil {
@@ -160,6 +161,9 @@ func addsLabels(b *scan.SampleBlock, label string, found map[string]bool) (adds 
 
 func (r *SampleReader) answer(reply *leaf.Reply) *Answer {
 	a := &Answer{Now: r.Now, Stats: r.stats, Positions: map[logtypes.Shard]logtypes.Position{}, Expired: map[logtypes.Shard]Expiry{}}
+	for _, s := range r.selections {
+		r.scanner.RepeatedSamples.Add(int64(s.Repeats))
+	}
 	w := Window{Start: time.Unix(0, r.earliest).UTC(), Retention: reply.Home.Retention}
 	for _, read := range reply.Read {
 		a.Positions[read.Shard] = read.Position

@@ -50,7 +50,8 @@ func Write(in *intake.Intake, r *http.Request, tenant ingest.Tenant) (http.Handl
 
 type written intake.SavedSamples
 
-// ServeHTTP gives 400 if anything was left out, as the protocol asks. A sender logs that, and does not send the request again.
+// ServeHTTP gives 400 if a sample was left out, as the protocol asks. A sender logs that, and does not send the request again.
+// It would then count all of the request as lost. So exemplars, which Prometheus itself drops by default, draw only a warning.
 func (s written) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
 	h, tally := w.Header(), s.Tally
 	intake.SetReceipt(h, s.Receipt)
@@ -62,7 +63,7 @@ func (s written) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
 		leftOut = append(leftOut, fmt.Sprintf("%d native histograms, which are not supported: send classic ones", tally.Histograms))
 	}
 	if tally.Exemplars > 0 {
-		leftOut = append(leftOut, fmt.Sprintf("%d exemplars, which are not supported: set send_exemplars to false", tally.Exemplars))
+		h.Set("Shardlog-Warning", fmt.Sprintf("%d exemplars were not saved, since they are not supported", tally.Exemplars))
 	}
 	if tally.Rejected > 0 {
 		leftOut = append(leftOut, fmt.Sprintf("%d bad samples: %s", tally.Rejected, tally.Reason))

@@ -67,7 +67,10 @@ func (s *Scanner) scanSamples(ctx context.Context, job *Job, parts []Part) (_ Re
 // charged to the job, which needs no Plan. If a block can't be read, the error has a *BlockError.
 func (s *Scanner) Repeats(ctx context.Context, job *Job, parts []Part, keys block.KeyRange) (RowSets, error) {
 	repeats := RowSets{}
-	return repeats, s.findRepeats(ctx, job, parts, keys, func(r series.Repeat) error { return repeats.add(parts[r.Block].Block, r.Row.Row, job.Memory) })
+	return repeats, s.findRepeats(ctx, job, parts, keys, func(r series.Repeat) error {
+		s.RepeatedSamples.Add(1)
+		return repeats.add(parts[r.Block].Block, r.Row.Row, job.Memory)
+	})
 }
 
 // allButContested returns the parts that have samples which outrank another value, and all their other rows.

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"slices"
 	"sort"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/admit/budget"
@@ -135,6 +136,9 @@ type Failure struct {
 
 // Scanner is safe for concurrent use.
 type Scanner struct {
+	// RepeatedSamples counts those that reads have passed over.
+	RepeatedSamples atomic.Int64
+
 	cache        *blockcache.Cache
 	blobs        blockcache.Getter
 	workers      int

@@ -16,6 +16,8 @@ type Label struct{ Name, Value string }
 type Selection struct {
 	// WithoutSamples has it find only which series have samples.
 	WithoutSamples bool
+	// Repeats counts the samples that Decode has left out.
+	Repeats int
 
 	matching
 	onSeries func(labels []Label)
@@ -197,7 +199,9 @@ func (s *Selection) Decode(series int, into *block.Samples) error {
 			return err
 		}
 		into.Trim(before, p.least, p.greatest)
+		all := into.Len()
 		into.Join(0, before)
+		s.Repeats += all - into.Len()
 	}
 	return nil
 }
