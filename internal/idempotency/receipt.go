@@ -73,3 +73,21 @@ func CodeReceipt(c *codec.Codec, r *Receipt) {
 		c.Require(!r.Tail.IsZero())
 	}
 }
+
+// CodeContent is a brief form of a receipt's Content and Tail, which leaves out the zeros of a shortened one.
+func CodeContent(c *codec.Codec, r *Receipt) {
+	content, isShort := binary.LittleEndian.AppendUint64(nil, r.Content), r.Tail.isOfBLAKE3() && r.Tail == r.Tail.Shortened()
+	c.Raw(content)
+	c.Flag(&isShort)
+	if isShort {
+		c.Raw(r.Tail[:shortTailBytes])
+	} else {
+		c.Raw(r.Tail[:])
+	}
+	if c.Decoding() {
+		r.Content = binary.LittleEndian.Uint64(content)
+	}
+	if c.Decoding() && isShort {
+		copy(r.Tail[len(r.Tail)-len(blake3Mark):], blake3Mark)
+	}
+}

@@ -40,18 +40,16 @@ func (t *Table) Any(wanted func(Receipt) bool) bool {
 // MayHaveEarlierBuilds is Any for Receipt.MayBeOfEarlierBuild, and reads no receipt.
 func (t *Table) MayHaveEarlierBuilds() bool { return t.ofEarlierBuild > 0 }
 
-// SavedBy yields, newest first, the receipts from a number on that a shard saved, and their numbers.
-func (t *Table) SavedBy(saver logtypes.Shard, from uint64) iter.Seq2[uint64, Receipt] {
-	return func(yield func(uint64, Receipt) bool) {
-		t.backward(saver, from, t.end(), new(logtypes.Position), yield)
-	}
+// SavedBy yields, newest first, the receipts that a shard saved, and their numbers.
+func (t *Table) SavedBy(saver logtypes.Shard) iter.Seq2[uint64, Receipt] {
+	return func(yield func(uint64, Receipt) bool) { t.backward(saver, t.end(), new(logtypes.Position), yield) }
 }
 
 // HighestBefore returns the highest position, up to through, of the receipts before a number that a shard saved.
 // It may be any of them, since handovers and restores leave receipts out of the order of positions.
 func (t *Table) HighestBefore(saver logtypes.Shard, number uint64, through logtypes.Position) logtypes.Position {
 	least := logtypes.Position(1)
-	t.backward(saver, t.first, min(number, t.end()), &least, func(_ uint64, r Receipt) bool {
+	t.backward(saver, min(number, t.end()), &least, func(_ uint64, r Receipt) bool {
 		if r.Position <= through {
 			least = r.Position + 1
 		}
@@ -60,13 +58,12 @@ func (t *Table) HighestBefore(saver logtypes.Shard, number uint64, through logty
 	return least - 1
 }
 
-// backward visits a shard's receipts with numbers in [from, to) and positions from least on. visit may raise that.
-func (t *Table) backward(saver logtypes.Shard, from, to uint64, least *logtypes.Position, visit func(uint64, Receipt) bool) {
-	from = max(from, t.first)
-	for n := to; n > from; {
+// backward visits a shard's receipts with numbers below to, and positions from least on. visit may raise that.
+func (t *Table) backward(saver logtypes.Shard, to uint64, least *logtypes.Position, visit func(uint64, Receipt) bool) {
+	for n := to; n > t.first; {
 		n--
 		if c, i := t.locate(n); c != nil && !c.mayHave(saver, *least) {
-			n -= min(uint64(i), n-from)
+			n -= min(uint64(i), n-t.first)
 		} else if r := t.At(n); r.Shard == saver && r.Position >= *least && !visit(n, r) {
 			return
 		}

@@ -103,18 +103,19 @@ func TestATableIsAListOfReceipts(t *testing.T) {
 			}
 			split, through := random.IntN(len(plain.receipts)+1), logtypes.Position(now)-logtypes.Position(random.IntN(50))
 			var highest logtypes.Position
-			var later, got []Receipt
+			var saved, got []Receipt
 			for i, r := range slices.Backward(plain.receipts) {
-				if r.Shard == saver && i >= split {
-					later = append(later, r)
-				} else if r.Shard == saver && r.Position <= through {
+				if r.Shard == saver {
+					saved = append(saved, r)
+				}
+				if r.Shard == saver && i < split && r.Position <= through {
 					highest = max(highest, r.Position)
 				}
 			}
-			for _, r := range table.SavedBy(saver, plain.first+uint64(split)) {
+			for _, r := range table.SavedBy(saver) {
 				got = append(got, r)
 			}
-			if !slices.Equal(got, later) || table.HighestBefore(saver, plain.first+uint64(split), through) != highest {
+			if !slices.Equal(got, saved) || table.HighestBefore(saver, plain.first+uint64(split), through) != highest {
 				t.Fatalf("seed %d: it finds other receipts of shard %d", seed, saver)
 			}
 		}

@@ -12,8 +12,9 @@ import (
 
 const (
 	never = logtypes.Time(math.MaxInt64)
-	// busyRecords is how many records since a checkpoint make a shard busy.
-	busyRecords = 64
+	// A shard is busy once the records since its checkpoint number busyRecords, and are busyFactor times as large as the next
+	// will be. So checkpoints add only a part to what the log writes. A record takes about bytesPerRecord.
+	busyRecords, busyFactor, bytesPerRecord = 64, 4, 256
 	// blocksPerRound stretches the rounds of a shard whose checkpoints are large.
 	blocksPerRound = 5000
 	maxStretch     = 30
@@ -67,7 +68,13 @@ func recordsSince(u *shard.Upkeep, nth int) uint64 {
 // or the shard would never come to rest.
 func needsCheckpoint(u *shard.Upkeep) bool {
 	unstored := slices.ContainsFunc(u.Checkpoints[max(0, len(u.Checkpoints)-2):], func(c shard.Checkpoint) bool { return c.Blob.IsUnstored() })
-	return unstored || u.Covered() < u.Changed || recordsSince(u, 2) > uint64(16+3*len(u.Pins))
+	return unstored || u.Covered() < u.Changed || recordsSince(u, 2) > uint64(16+3*len(u.Pins)) || hasGivenUpFiles(u)
+}
+
+// hasGivenUpFiles reports whether the newest checkpoint has left receipt files as garbage, which only another can free.
+func hasGivenUpFiles(u *shard.Upkeep) bool {
+	n := len(u.Checkpoints)
+	return n > 0 && slices.ContainsFunc(u.Garbage, func(g shard.Garbage) bool { return g.Removed == u.Checkpoints[n-1].At })
 }
 
 // removals follows how many bytes of blocks a shard has removed, which its catalog does not record.
@@ -107,7 +114,8 @@ func (r *removals) note(v worker.View) logtypes.Position {
 }
 
 func isQuiet(v worker.View, wantedFloor logtypes.Position) bool {
-	return recordsSince(&v.Upkeep, 1) < busyRecords && v.Floor >= wantedFloor
+	records := int64(recordsSince(&v.Upkeep, 1))
+	return v.Floor >= wantedFloor && (records < busyRecords || records*bytesPerRecord < busyFactor*imageBytes(v))
 }
 
 // lastRound gives a shard that has had none a time near its first record, so that its first round is not overdue.

@@ -63,18 +63,19 @@ type timing struct {
 	audit       time.Duration // between audits of one shard's blocks
 	auditRest   time.Duration // before each audit
 	shrink      time.Duration // how long load must stay low before a dataset shrinks
+	filed       uint32        // how many receipts have their checkpoint write a receipt file
 }
 
 var (
 	defaultTiming = timing{
 		round: 10 * time.Second, quietRound: time.Minute, evict: 30 * time.Second, evictTails: 6 * time.Minute, grace: 2 * time.Minute,
 		expire: 20 * time.Second, expireShare: 300, orphans: 10 * time.Minute, recent: time.Minute, shrink: 30 * time.Minute,
-		givenUp: time.Minute, audit: 20 * time.Second, auditRest: 250 * time.Millisecond,
+		givenUp: time.Minute, audit: 20 * time.Second, auditRest: 250 * time.Millisecond, filed: 128,
 	}
 	hurryTiming = timing{
 		round: time.Second, quietRound: 2 * time.Second, evict: 3 * time.Second, evictTails: 12 * time.Second, grace: 8 * time.Second,
 		expire: time.Second, orphans: 3 * time.Second, shrink: 20 * time.Second,
-		givenUp: 2 * time.Second, audit: 3 * time.Second, auditRest: 20 * time.Millisecond,
+		givenUp: 2 * time.Second, audit: 3 * time.Second, auditRest: 20 * time.Millisecond, filed: 16,
 	}
 )
 
@@ -124,6 +125,7 @@ type Node struct {
 	auditRest time.Duration
 
 	checkpoints, collected, orphans, evictions, expiries, stripped prometheus.Counter
+	checkpointBytes, receiptFiles                                  prometheus.Counter
 	resizes                                                        *prometheus.CounterVec
 
 	// homes, removals, resting and overdue belong to Run's goroutine.
@@ -187,6 +189,8 @@ func New(cfg Config, logger *slog.Logger, reg prometheus.Registerer) *Node {
 		uncollected:   map[logtypes.Shard]failedCollection{},
 		erasures:      map[logtypes.Shard]*erasure{},
 	}
+	n.checkpointBytes = counter("shardlog_checkpoint_bytes_total", "Bytes stored in checkpoints and their receipt files.")
+	n.receiptFiles = counter("shardlog_receipt_files_total", "Receipt files committed with checkpoints.")
 	n.resizes.WithLabelValues("grow")
 	n.resizes.WithLabelValues("shrink")
 	promauto.With(reg).NewGaugeFunc(prometheus.GaugeOpts{

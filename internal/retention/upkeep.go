@@ -1,7 +1,6 @@
 package retention
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -16,7 +15,6 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/blob"
-	"github.com/lanternwatch/shardlog/internal/replay"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/worker"
 )
@@ -26,9 +24,6 @@ const (
 	deleteBatch = 1000
 	collectPart = 1 << 16
 	listPage    = 2000
-	// keepImageFor is how long an image that could not be stored is tried again.
-	// Its size may be the reason, and the state may have shrunk since.
-	keepImageFor = time.Minute
 	// The search for orphans rests for as long as its last page took, within these bounds. That
 	// limits its load on the blob service, and on a log node whose shard has a large catalog.
 	listRest, longestListRest = 20 * time.Millisecond, time.Second
@@ -123,107 +118,6 @@ func (n *Node) refusesOthers(ctx context.Context) bool {
 
 func (n *Node) release() *shard.Release {
 	return &shard.Release{Grace: n.timing.grace, Witnessed: n.cfg.Clock.Witnessed()}
-}
-
-// withCapacityFor waits until there is memory for a shard's image. Hundreds of shards may be due at once.
-func (n *Node) withCapacityFor(ctx context.Context, v worker.View, do func(context.Context, logtypes.Shard) error) error {
-	const bytesPerEntry, copies = 64, 4 // it grows as it is encoded, and is sent and read back
-	bytes := int64(len(v.Garbage)) * bytesPerEntry
-	var batches uint64
-	for _, d := range v.Datasets {
-		bytes += int64(1+len(d.Blocks)+len(d.Tombstones())) * bytesPerEntry
-		batches += d.RowsIngested // at most
-		for _, f := range d.Fields {
-			bytes += int64(len(f.Name))
-		}
-		for _, p := range d.Deletes {
-			bytes += int64(p.Bytes())
-		}
-		for _, r := range d.Retired {
-			bytes += int64(r.Bytes())
-		}
-	}
-	bytes += int64(min(batches, shard.MaxCheckpointKeys)) * bytesPerEntry
-	weight := min(copies*bytes, n.imageBytes)
-	err := n.images.Acquire(ctx, weight)
-	if err != nil {
-		return fmt.Errorf("waiting for memory for a checkpoint: %w", err)
-	}
-	defer n.images.Release(weight)
-	return do(ctx, v.Shard)
-}
-
-// markedImage is a shard's state, and when it was taken.
-type markedImage struct {
-	replay.Image
-	taken time.Time
-}
-
-func (n *Node) checkpoint(ctx context.Context, s logtypes.Shard) error {
-	n.mu.Lock()
-	image, kept := n.unstored[s]
-	delete(n.unstored, s)
-	n.mu.Unlock()
-	var err error
-	if !kept || time.Since(image.taken) > keepImageFor {
-		image.taken = time.Now()
-		image.Image, err = n.worker.Reader.Mark(ctx, s)
-		if err != nil {
-			return err
-		}
-		keys := shard.AskRecentKeys{Through: image.At, WithCalls: true}
-		if _, err := shard.Ask(ctx, n.cfg.Log, s, &keys); err != nil {
-			return err
-		}
-		image.Bytes = append(image.Bytes, keys.Trailer...)
-	}
-	record := shard.Checkpoint{At: image.At, Digest: image.Digest, Records: image.Records, ListVersion: n.client.ListVersion()}
-	record.Blob, err = n.client.NewBlob(ctx, s, 0)
-	if err != nil {
-		return err
-	}
-	err = n.store(ctx, record.Blob.Name(s), image.Bytes)
-	if full := errors.Is(err, blob.ErrFull); full || errors.Is(err, blob.ErrInvalid) {
-		// Nothing can be collected until checkpoints cover it, so waiting for room would be for ever.
-		// So would waiting for an image that is too large for a blob.
-		// A checkpoint only spares the log: a reader that finds none takes the state from there.
-		if full {
-			n.storeFull.Store(true)
-			n.client.DiscardRefused(ctx, s, err, record.Blob)
-		} else {
-			n.logger.Warn("a shard's state cannot be stored, so readers that start will load it from the log", "shard", s, "error", err)
-		}
-		record.Blob = record.Blob.Unstored()
-		_, err = n.append(ctx, s, &record)
-		return err
-	}
-	if err != nil {
-		n.mu.Lock()
-		n.unstored[s] = image
-		n.mu.Unlock()
-		return err
-	}
-	n.storeFull.Store(false)
-	applied, err := n.append(ctx, s, &record)
-	if applied {
-		n.checkpoints.Inc()
-	}
-	return err
-}
-
-// store puts a blob, and reads it back.
-func (n *Node) store(ctx context.Context, name string, image []byte) error {
-	if err := n.cfg.Blobs.Put(ctx, name, image); err != nil {
-		return fmt.Errorf("storing %s: %w", name, err)
-	}
-	stored, err := n.cfg.Blobs.Get(ctx, name, 0, blob.ToEnd)
-	if err != nil {
-		return fmt.Errorf("reading %s back: %w", name, err)
-	}
-	if !bytes.Equal(stored, image) {
-		return fmt.Errorf("%s reads back as other bytes", name)
-	}
-	return nil
 }
 
 // collect trims the log and deletes garbage, up to the floor. That only rises, so

@@ -123,9 +123,13 @@ func (r *round) take(ctx context.Context, p prospect) error {
 	if len(p.taken) == 0 {
 		return nil
 	}
-	later, trailer, err := r.readCheckpoint(ctx, p.loss, p.checkpoint)
+	later, stored, err := r.readCheckpoint(ctx, p.loss, p.checkpoint)
 	if later == nil {
 		return fmt.Errorf("reading a checkpoint of shard %d again: %w", p.loss.Shard, cmp.Or(err, blob.ErrNotFound))
+	}
+	trailer, err := shard.WholeTrailer(stored, p.taken, p.loss.Kept, func(b shard.BlobID) ([]byte, error) { return r.readReceiptFile(ctx, p.loss.Shard, b) })
+	if err != nil {
+		return err
 	}
 	rest, digest := later.Salvage(p.taken)
 	rest = append(rest, trailer...)

@@ -159,12 +159,12 @@ func (c *Cluster) lastCheckpoint(ctx context.Context, loss shard.Loss, survivor 
 }
 
 // readCheckpoint returns nil if the blob is gone, or is no checkpoint of the lost records.
-func (c *Cluster) readCheckpoint(ctx context.Context, loss shard.Loss, b shard.BlobID) (found *shard.Catalog, trailer []byte, _ error) {
-	data, err := c.read(ctx, loss.Shard, b, 1)
+func (c *Cluster) readCheckpoint(ctx context.Context, loss shard.Loss, b shard.BlobID) (found *shard.Catalog, data []byte, err error) {
+	data, err = c.read(ctx, loss.Shard, b, 1)
 	if err == nil && shard.MayBeCheckpoint(data[0]) {
 		data, err = c.read(ctx, loss.Shard, b, blob.ToEnd)
 	}
-	if errors.Is(err, blob.ErrNotFound) || errors.Is(err, blob.ErrDamaged) || errors.Is(err, blob.ErrInvalid) {
+	if isLost(err) {
 		return nil, nil, nil
 	}
 	if err != nil {
@@ -172,9 +172,24 @@ func (c *Cluster) readCheckpoint(ctx context.Context, loss shard.Loss, b shard.B
 	}
 	found = loss.LostCheckpoint(c.Layout, data)
 	if found != nil {
-		_, trailer = shard.SplitCheckpoint(data)
 		// Its stamp may have trailed the agreed time, which its name and its batches' keys went by.
 		found.Time = max(found.Time, logtypes.Time(b.Era)*logtypes.Time(time.Second))
 	}
-	return found, trailer, nil
+	return found, data, nil
+}
+
+func isLost(err error) bool {
+	return errors.Is(err, blob.ErrNotFound) || errors.Is(err, blob.ErrDamaged) || errors.Is(err, blob.ErrInvalid)
+}
+
+// readReceiptFile returns nil if the blob is gone.
+func (c *Cluster) readReceiptFile(ctx context.Context, s logtypes.Shard, b shard.BlobID) ([]byte, error) {
+	switch data, err := c.read(ctx, s, b, blob.ToEnd); {
+	case isLost(err):
+		return nil, nil
+	case errors.Is(err, blob.ErrUnavailable):
+		return nil, fmt.Errorf("the keys of shard %d: %w", s, ErrBlobNodesSilent)
+	default:
+		return data, err
+	}
 }

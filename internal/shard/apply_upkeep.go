@@ -13,11 +13,12 @@ const maxPins = 4096
 func (*Mark) apply(c *Catalog) Verdict { return Verdict{Digest: codec.Digest(c.code)} }
 
 func (r *Checkpoint) apply(c *Catalog) Verdict {
-	if n := len(c.Checkpoints); n > 0 && r.At <= c.Checkpoints[n-1].At {
+	if n := len(c.Checkpoints); n > 0 && r.At <= c.Checkpoints[n-1].At || !c.keepsFiles(r) {
 		return void(Stale)
 	}
+	c.replaceFiles(r)
 	kept := *r
-	kept.ListVersion = 0
+	kept.ListVersion, kept.Files = 0, nil
 	c.Checkpoints = append(c.Checkpoints, kept)
 	return Verdict{}
 }

@@ -53,6 +53,8 @@ type Upkeep struct {
 	Checkpoints []Checkpoint // oldest first
 	Pins        []Hold       // by Reader
 	Garbage     []Garbage
+	// ReceiptFiles are those that the newest checkpoint needs. Each dataset's are oldest first.
+	ReceiptFiles []ReceiptFile
 }
 
 // Reachable is the floor that a Release would set now.
@@ -191,6 +193,9 @@ func (c *Catalog) unnamed(blobs []BlobID, before Era) []BlobID {
 	}
 	for _, p := range c.Checkpoints {
 		delete(suspects, p.Blob)
+	}
+	for i := range c.ReceiptFiles {
+		acquit(&c.ReceiptFiles[i].Blob)
 	}
 	return slices.DeleteFunc(slices.Clone(blobs), func(b BlobID) bool { return !suspects[b] })
 }

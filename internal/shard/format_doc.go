@@ -103,6 +103,9 @@ package shard
 //     span for this one's life too.
 //   - 72, wherever settings are: Nothing. A Data record whose keys are new is void (`Busy`), unless the settings are
 //     those of an unfinished drop whose delete the shard has.
+//   - 73, in Checkpoint, catalog; a checkpoint's trailer, from version 4: The receipt files that the checkpoint needs. It is
+//     void (`Stale`) if an earlier one of them has been given up. For each dataset, the parts of files that come before
+//     its receipts, and the position above which they are complete together. See `receipt_files.go`.
 //   - 80, in Delete, Configure; Data; snapshot: The epoch that the request named. In Data a flag follows: all batches
 //     named it. Otherwise no row matches the deletes up to the position and the settings' version that come next. The
 //     snapshot has the epoch and its period, laid out in `rollback_epoch.go`. During that, a new delete, drop or batch
@@ -221,14 +224,15 @@ package shard
 // bytes. Keys are not in it: they live in the log replicas' own snapshots. For a salvage, the blob may go on with a
 // trailer that readers skip: `keys | length of keys (4 bytes, little-endian) | XXH3-128 of keys`. That has up to 8,192
 // of the shard's latest receipts, by dataset, each list with the position above which it is complete
-// (`checkpoint_keys.go`). Salvage records carry it too. An alert's labels are a JSON object. If it begins with the
+// (`checkpoint_keys.go`). From cluster version 4, most of them lie in receipt files, which the trailer names. Such a blob
+// is `'R' | count | receipts`, each with its number in its table. Salvage records carry a whole trailer. An alert's labels are a JSON object. If it begins with the
 // member `"":null`, an Alertmanager gets the label `shardlog_labels` too. Clients never see that member.
 //
 // A receipt is `key (16) | content | shard | position | kept`, and then a `tail (24)` if bit 32 of the shard's number
 // is set. It has that form wherever it goes: in snapshots, trailers, Open and Reconcile. The key is the first 16 bytes
 // of the idempotency key's SHA-256. The content is the first 8 bytes of the decompressed body's BLAKE3 (SHA-256 before
 // cluster version 2) or the condition's SHA-256, little-endian, and the tail is the rest of it. `B3v2` replaces the
-// last 4 bytes of a BLAKE3. A shipper's request's key is made from its BLAKE3. Before cluster version 2 it was
+// last 4 bytes of a BLAKE3, and zeros the 12 before them if the batch's record has tag 150. A shipper's request's key is made from its BLAKE3. Before cluster version 2 it was
 // from its SHA-256, so that one is looked up first while a dataset has a receipt that may be so old: one with
 // `0x5e1ec7ed` or `0x2d17` (below), or a hash without `B3v2`. A receipt without a tail is an earlier build's, and only such a one
 // is compared by 64 bits. It may have an XXH3-64 instead: a batch from version 0.1.0 or before does, and a delete in a

@@ -228,7 +228,7 @@ func (r *Reexpire) code(c *codec.Codec) {
 
 func (r *Checkpoint) code(c *codec.Codec) {
 	codeCheckpoint(c, r)
-	c.Sections(listSection(&r.ListVersion))
+	c.Sections(listSection(&r.ListVersion), receiptFilesSection(&r.Files))
 }
 
 func (r *Pin) code(c *codec.Codec) {

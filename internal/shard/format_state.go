@@ -141,6 +141,7 @@ func (cat *Catalog) sections() []codec.Section {
 			codec.Number(c, &cat.textDropped)
 			codec.Signed(c, &cat.textBound)
 		}),
+		receiptFilesSection(&cat.ReceiptFiles),
 		codec.Optional(tagHolds, len(cat.holds) > 0, func(c *codec.Codec) { codeHolds(c, &cat.holds) }),
 		codec.Optional(tagLineage, cat.history != 0, func(c *codec.Codec) { codec.Number(c, &cat.history) }),
 		holdTimesSection(&cat.holds),

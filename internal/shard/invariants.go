@@ -64,6 +64,9 @@ func (c *Catalog) brokenInvariant() string {
 	for _, g := range c.Garbage {
 		garbage[g.Blob] = true
 	}
+	if slices.ContainsFunc(c.ReceiptFiles, func(f ReceiptFile) bool { return garbage[f.Blob] }) {
+		return "no receipt file that the newest checkpoint needs is garbage"
+	}
 	for _, d := range c.datasets {
 		for _, t := range d.Tombstones() {
 			if garbage[t.Blob] {

@@ -129,6 +129,7 @@ var kinds = [256]kindInfo{
 	232: question[AskBlocks](),
 	233: question[AskV1Rollback](),
 	234: question[AskFirstTry](),
+	235: question[AskFiledKeys](),
 	240: question[AskSpread](),
 	178: question[rules.AskEnds](),
 	210: question[rules.AskSilences](),

@@ -102,7 +102,7 @@ func uploadOf(record Record) (name BlobID, ok bool) {
 	case *Abandon:
 		return r.Blob, true
 	case *Checkpoint:
-		return r.Blob, true
+		return r.oldestUpload(), true
 	case *SaveSlice:
 		return r.Slice.Blob, true
 	case *SaveSummary:

@@ -276,6 +276,8 @@ type Checkpoint struct {
 	Records uint64
 	// ListVersion is as in Data. The catalog does not keep it.
 	ListVersion logtypes.Position
+	// Files become the catalog's ReceiptFiles. They need cluster version 4.
+	Files []ReceiptFile
 }
 
 // Pin holds trimming and collection at or below a position, for a reader that

@@ -88,7 +88,7 @@ func (m *Machine) StartHistory(start logtypes.Position, r Restoration) {
 		c.Changed = start
 	}
 	c.Checkpoints, c.Pins, c.Garbage, c.holds = nil, nil, nil, nil
-	c.textDropped, c.textBound = 0, 0
+	c.textDropped, c.textBound, c.ReceiptFiles = 0, 0, nil
 	for _, d := range c.datasets {
 		d.hidden, d.Slices = nil, nil // Retired stays, since an erasure also forgets the names of fields
 		d.forgetSummaries()

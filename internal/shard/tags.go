@@ -55,6 +55,7 @@ const (
 	tagByDataset          codec.Tag = 70
 	tagRenewsSpan         codec.Tag = 71
 	tagBarsBatches        codec.Tag = 72
+	tagReceiptFiles       codec.Tag = 73
 	tagEpoch              codec.Tag = 80
 	tagExtent             codec.Tag = 81
 	tagHolds              codec.Tag = 82
