@@ -36,6 +36,8 @@ const (
 	maxRetryAfter = 2 * second
 	// staggerBy separates the campaigns of a log's replicas, favourite first.
 	staggerBy = second / 5
+	// favouriteTries is how many times the others let their timers pass in a log's first election: about four seconds.
+	favouriteTries = 4
 	// readIndexTimeout ends a client's wait for a quorum, so that it looks elsewhere.
 	readIndexTimeout = 3 * second
 	transferTimeout  = second / 2

@@ -45,6 +45,12 @@ func (r *replica) mayCampaign() bool {
 		r.latest.voters.has(self) && r.latest.quorumAlive()
 }
 
+// awaitsFavourite reports whether a new log's first election is still left to the replica that it would be handed
+// to anyway. Founders end their recovery seconds apart, which is far more than campaignDelay allows for.
+func (r *replica) awaitsFavourite() bool {
+	return r.epoch == 0 && r.tries <= favouriteTries && r.campaignDelay() > 0
+}
+
 func (r *replica) startPreVote() {
 	r.node.rounds++
 	r.election = &election{preVote: r.node.rounds}

@@ -21,14 +21,21 @@ type sizing struct {
 	growth int
 	// missed is the growth that an abandoned rewrite found beyond the estimate, which was then missedAt.
 	missed, missedAt int
+	// lastEstimate holds until the replica is reset, or its commit point moves from lastEstimateAt.
+	lastEstimate   int
+	lastEstimateAt entryID
 }
 
 // estimate is the machine's idea of its snapshot's size, or zero if it has none.
 func (r *replica) estimate() int {
-	if machine, ok := r.machine.(log.Freezer); ok {
-		return machine.SnapshotBytes()
+	machine, ok := r.machine.(log.Freezer)
+	if !ok {
+		return 0
 	}
-	return 0
+	if r.lastEstimate == 0 || r.lastEstimateAt != r.commit {
+		r.lastEstimate, r.lastEstimateAt = machine.SnapshotBytes(), r.commit
+	}
+	return r.lastEstimate
 }
 
 func (r *replica) measureGrowth() {

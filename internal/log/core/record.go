@@ -165,7 +165,7 @@ func (r *replica) reset(st state, chunks []chunk, base logtypes.Position, tail [
 	r.account(-r.cachedBytes, -r.uncommittedBytes)
 	r.state, r.latest, r.halted, r.frozen = st, st.members, nil, nil
 	r.agreement, r.outvoted, r.upheld = 0, false, min(r.upheld, st.commit.pos)
-	r.entryLog = entryLog{chunks: chunks, base: base}
+	r.entryLog, r.lastEstimate = entryLog{chunks: chunks, base: base}, 0
 	for _, e := range tail {
 		if r.end() >= r.commit.pos {
 			r.push(e)

@@ -261,7 +261,7 @@ func (r *replica) onTimer() {
 	if !led && r.tries > triesBeforeWideSearch {
 		r.searchWidely()
 	}
-	if !led && r.mayCampaign() && !r.awaitsCandidate() {
+	if !led && r.mayCampaign() && !r.awaitsCandidate() && !r.awaitsFavourite() {
 		r.startPreVote()
 	}
 }

@@ -52,7 +52,16 @@ func (s *Server) serveClient(ctx context.Context, conn *rpc.Conn) {
 		}
 	})
 	in := receiver{conn: conn, timeout: clientReadTimeout}
-	s.serveFrames(&in, func(n *core.Node, frame []byte) error { return n.Serve(session, frame) })
+	s.serveFrames(&in, func(frame []byte) (err error) {
+		if !protocol.IsForControl(frame) {
+			s.queued.Add(1)
+			s.turnstile.enter(c)
+			defer s.turnstile.leave()
+			s.queued.Add(-1)
+		}
+		s.withFrame(frame, func(n *core.Node) { err = n.Serve(session, frame) })
+		return err
+	})
 	hangUp()
 	writer.Wait()
 	s.with(func(n *core.Node) { n.Disconnect(session) })

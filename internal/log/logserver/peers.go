@@ -167,20 +167,19 @@ func (s *Server) hearPeer(in *receiver) {
 		return
 	}
 	s.with(func(n *core.Node) { n.Introduce(from) })
-	s.serveFrames(in, func(n *core.Node, frame []byte) error {
-		return n.Receive(from.ID, frame)
+	s.serveFrames(in, func(frame []byte) (err error) {
+		s.withFrame(frame, func(n *core.Node) { err = n.Receive(from.ID, frame) })
+		return err
 	})
 }
 
-func (s *Server) serveFrames(in *receiver, handle func(*core.Node, []byte) error) {
+func (s *Server) serveFrames(in *receiver, handle func([]byte) error) {
 	for {
 		frame, ok := in.next()
 		if !ok {
 			return
 		}
-		var err error
-		s.withFrame(frame, func(n *core.Node) { err = handle(n, frame) })
-		if err != nil {
+		if err := handle(frame); err != nil {
 			s.logger.Warn("closing a connection that sent a bad frame", "from", in.conn.RemoteAddr(), "error", err)
 			return
 		}

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"sync"
 	"time"
+
+	"github.com/lanternwatch/shardlog/internal/log/core"
 )
 
 const (
@@ -23,7 +25,32 @@ type readiness struct {
 }
 
 // Ready returns nil once every replica here counts and knows its sequencer.
-func (s *Server) Ready() error { return s.readiness.judge(s.Status(), time.Now()) }
+func (s *Server) Ready() error { return s.readiness.judge(s.recentStatus()) }
+
+// A status takes a pass over all logs, during which the node does nothing else, and every peer asks for one.
+// So it is used again for statusReuse times as long as it took, up to readinessEvery.
+const statusReuse = 300
+
+type statusCache struct {
+	mu           sync.Mutex
+	status       Status
+	taken, until time.Time
+}
+
+// recentStatus also returns when that was taken.
+func (s *Server) recentStatus() (Status, time.Time) {
+	c := &s.statusCache
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if time.Now().After(c.until) {
+		s.with(func(n *core.Node) {
+			began := time.Now()
+			c.status, c.taken = n.Status(), time.Now()
+			c.until = c.taken.Add(min(statusReuse*c.taken.Sub(began), readinessEvery))
+		})
+	}
+	return c.status, c.taken
+}
 
 func (r *readiness) judge(status Status, now time.Time) error {
 	r.mu.Lock()

@@ -32,8 +32,8 @@ import (
 )
 
 const (
-	// maxInputsPerFlush bounds how long a flush is put off for the sake of batching.
-	maxInputsPerFlush = 32
+	// These bound how long a flush is put off for the sake of batching.
+	maxInputsPerFlush, maxFlushDelay = 32, 5 * time.Millisecond
 
 	freeSpaceEvery = 250 * time.Millisecond
 	fullDiskRetry  = 200 * time.Millisecond
@@ -103,14 +103,18 @@ type Server struct {
 	batches chan *wal.Batch // the node has at most one out
 	fsyncs  prometheus.Histogram
 
-	readiness readiness
-	reserve   reserve
-	measuring sync.Mutex // keeps an older reading of the free space from replacing a newer one
+	readiness   readiness
+	statusCache statusCache
+	reserve     reserve
+	measuring   sync.Mutex // keeps an older reading of the free space from replacing a newer one
+	outgrowing  sync.Mutex // is held for a reading that can't wait for the next
 
-	queued        atomic.Int32 // goroutines waiting for mu
+	turnstile     turnstile
+	queued        atomic.Int32 // goroutines waiting for mu, or at the turnstile
 	mu            sync.Mutex
 	node          *core.Node
 	inputs        int // since the last flush
+	firstInputAt  time.Time
 	pacer         pacer
 	writeTimer    *time.Timer
 	writeTimerSet bool
@@ -164,12 +168,16 @@ func (s *Server) with(input func(*core.Node)) {
 	input(s.node)
 	s.reserve.wantedNow.Store(s.reserve.wantedBy(s.node))
 	s.reserve.inFlight.Store(s.node.InFlight())
+	now := time.Now()
 	s.inputs++
-	if s.inputs < maxInputsPerFlush && s.queued.Load() > 0 || s.running == nil {
+	if s.inputs == 1 {
+		s.firstInputAt = now
+	}
+	if s.inputs < maxInputsPerFlush && now.Sub(s.firstInputAt) < maxFlushDelay && s.queued.Load() > 0 || s.running == nil {
 		return
 	}
 	s.inputs = 0
-	switch s.pacer.next(time.Now(), s.node.Unwritten()) {
+	switch s.pacer.next(now, s.node.Unwritten()) {
 	case write:
 		if batch := s.node.Write(); batch != nil {
 			s.writeBegan = time.Now()
@@ -189,7 +197,11 @@ func (s *Server) with(input func(*core.Node)) {
 // withFrame is with, for an input that the node may have to write, and twice over. It holds the room for that first.
 func (s *Server) withFrame(frame []byte, input func(*core.Node)) {
 	if s.reserve.isOutgrown() {
-		s.measureFreeSpace()
+		s.outgrowing.Lock()
+		if s.reserve.isOutgrown() { // every connection finds that at once
+			s.measureFreeSpace()
+		}
+		s.outgrowing.Unlock()
 	}
 	room := 2 * int64(len(frame))
 	s.reserve.arriving.Add(room)
@@ -226,6 +238,7 @@ func (s *Server) Run(ctx context.Context) error {
 
 func (s *Server) tick(n *core.Node) {
 	n.Tick()
+	s.turnstile.reassure()
 	if delay, due := s.delays.noteTick(time.Now(), s.writeBegan); due {
 		n.ReportDelay(delay)
 	}
@@ -339,7 +352,7 @@ func (s *Server) withFreeSpace(input func(*core.Node)) {
 }
 
 func (s *Server) explainWaiting() {
-	if status := s.Status(); status.Why != "" {
+	if status, _ := s.recentStatus(); status.Why != "" {
 		s.logger.Warn("replicas are waiting", "count", status.Waiting, "why", status.Why)
 	}
 }
@@ -369,7 +382,7 @@ func (s *Server) scrub(ctx context.Context) error {
 
 // Problem returns why this node refuses new records, or nil.
 func (s *Server) Problem() error {
-	switch status := s.Status(); {
+	switch status, _ := s.recentStatus(); {
 	case status.DiskFull:
 		return errors.New("its disk is full, so it takes only the records that free space: make room, drop data or shorten retention")
 	case status.Unreconciled > 0:

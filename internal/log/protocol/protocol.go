@@ -68,17 +68,31 @@ func (q *Request) Append(dst []byte) []byte {
 func ParseRequests(dst []Request, frame []byte) ([]Request, error) {
 	r := wire.NewReader(frame)
 	for r.Len() > 0 {
-		q := Request{
-			ID: r.Uvarint(), Op: Op(r.Byte()), Shard: logtypes.Shard(r.Uvarint32()),
-			Position: logtypes.Position(r.Uvarint()), MaxBytes: r.Uvarint32(), Payload: r.Bytes(),
-		}
-		q.Op, q.Unhurried = q.Op&^unhurriedBit, q.Op&unhurriedBit != 0
-		if q.Op < OpAppend || q.Op > OpTime {
-			r.Fail()
-		}
-		dst = append(dst, q)
+		dst = append(dst, readRequest(r))
 	}
 	return dst, r.Err()
+}
+
+func readRequest(r *wire.Reader) Request {
+	q := Request{
+		ID: r.Uvarint(), Op: Op(r.Byte()), Shard: logtypes.Shard(r.Uvarint32()),
+		Position: logtypes.Position(r.Uvarint()), MaxBytes: r.Uvarint32(), Payload: r.Bytes(),
+	}
+	q.Op, q.Unhurried = q.Op&^unhurriedBit, q.Op&unhurriedBit != 0
+	if q.Op < OpAppend || q.Op > OpTime {
+		r.Fail()
+	}
+	return q
+}
+
+// IsForControl reports whether a frame has nothing but pings and calls to the control log.
+func IsForControl(frame []byte) bool {
+	for r := wire.NewReader(frame); r.Len() > 0; {
+		if q := readRequest(r); r.Err() != nil || q.Op != OpPing && q.Shard != logtypes.Control {
+			return false
+		}
+	}
+	return true
 }
 
 // Status says how a request ended.
