@@ -53,6 +53,12 @@ func newMetrics(n *Node, registry prometheus.Registerer) *metrics {
 		events.ConstLabels = prometheus.Labels{"event": name}
 		f.NewCounterFunc(events, func() float64 { return float64(n.views.Count(tally.Event(event))) })
 	}
+	summaries := &n.scanner.Summaries
+	counter("summary_answers_total", "Results of this node's shards that came from summaries, wholly or in part.", summaries.Answers.Load)
+	counter("summaries_read_total", "Tables of summaries that stood in for their rows.", summaries.Tables.Load)
+	counter("summaries_kept_total", "The part of summaries_read_total for which the query's result had been kept.", summaries.Kept.Load)
+	counter("summaries_removed_rows_total", "Deleted rows that were read to be subtracted from summaries.", summaries.RemovedRows.Load)
+	counter("summaries_unusable_total", "Tables of summaries whose rows had to be scanned after all.", summaries.Unusable.Load)
 	counter("dictionary_compactions_total", "Dictionaries that were replaced by empty ones, to be rid of unused values.", n.scanner.DictionaryCompactions)
 	gauge("dictionary_bytes", "Memory that dictionaries hold.", n.scanner.DictionaryBytes)
 	gauge("holds", "Statements for which this node holds snapshots.", func() int64 { return int64(n.leaf.Holds()) })

@@ -318,6 +318,7 @@ func New(cfg Config, logger *slog.Logger, registry prometheus.Registerer) (*Node
 		Lend: n.cache.Lend, Excess: excess, Policy: cfg.viewPolicy,
 		Hurry: cfg.Hurry, Now: cfg.Now,
 	}, logger)
+	n.scanner.Lost = n.views.DropSummary
 	n.leaf = leaf.New(leaf.Config{
 		Layout: n.layout, Log: cfg.Log, Shards: n.shards, Cache: n.cache,
 		Scanner: n.views, Assigned: n.peers.Assigned, Hurry: cfg.Hurry,

@@ -1,6 +1,7 @@
 package summary
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
@@ -135,13 +136,14 @@ func (c Choice) Sections() []Section {
 	return sections
 }
 
-// work is about what reading the whole table costs.
-func (c Choice) work() (work int64) {
-	const bytesPerClass = 4
+// Work is about how many events could be scanned in the time that reading the table takes.
+func (c Choice) Work() int64 {
+	const bytesPerEvent = 4
+	var bytes int64
 	for _, s := range c.Sections() {
-		work += s.Length
+		bytes += s.Length
 	}
-	return work + bytesPerClass*int64(c.Classes)
+	return int64(c.Classes) + bytes/bytesPerEvent
 }
 
 // Choices returns the tables that answer a need: the cheapest, and then each that has finer cells than all before it.
@@ -155,7 +157,7 @@ func (d *Directory) Choices(n *Need) (choices []Choice) {
 			choices = append(choices, Choice{t, match})
 		}
 	}
-	slices.SortStableFunc(choices, func(a, b Choice) int { return int(min(max(a.work()-b.work(), -1), 1)) })
+	slices.SortStableFunc(choices, func(a, b Choice) int { return cmp.Compare(a.Work(), b.Work()) })
 	finer := choices[:0]
 	for _, c := range choices {
 		if len(finer) == 0 || c.Width < finer[len(finer)-1].Width {

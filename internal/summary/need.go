@@ -163,6 +163,9 @@ func (n *Need) Wish(window int64) Set {
 	return Set{s}
 }
 
+// HasCuts reports whether the need's Wish is good only for some constants.
+func (n *Need) HasCuts() bool { return n.Wish(0)[0].HasCuts() }
+
 // FromKeys stands in a Match for an aggregate that needs no measure.
 const FromKeys = -1
 

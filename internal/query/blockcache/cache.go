@@ -107,6 +107,8 @@ type Group struct {
 
 	mu     sync.Mutex
 	blocks map[shard.BlockID]*Block
+	// others has the blobs that are not among the dataset's blocks: summaries, and their removed rows.
+	others map[shard.BlobID]*Block
 	// retired is set once the cache has forgotten the group. Nobody would ever
 	// sweep it again, so it must keep nothing.
 	retired bool
@@ -125,7 +127,7 @@ func (c *Cache) Group(scope Scope) *Group {
 	defer c.groupsMu.Unlock()
 	g = c.groups[scope]
 	if g == nil {
-		g = &Group{cache: c, Scope: scope, blocks: map[shard.BlockID]*Block{}, used: true}
+		g = &Group{cache: c, Scope: scope, blocks: map[shard.BlockID]*Block{}, others: map[shard.BlobID]*Block{}, used: true}
 		c.groups[scope] = g
 	}
 	return g
@@ -156,6 +158,39 @@ func (g *Group) Block(meta *shard.Block, at logtypes.Position) *Block {
 	return b
 }
 
+// Other returns the entry for a blob that is no block, and is live at the position. It can have only derived values.
+func (g *Group) Other(id shard.BlobID, at logtypes.Position) *Block {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.used = true
+	b := g.others[id]
+	if b == nil {
+		b = &Block{cache: g.cache, shard: g.Scope.Shard, upload: shard.Upload{Blob: id}, liveAt: at, dropped: g.retired}
+		g.others[id] = b
+	}
+	return b
+}
+
+// RetainOthers drops those of Other that a dataset no longer had at the position.
+func (g *Group) RetainOthers(at logtypes.Position, live *shard.Dataset) {
+	g.mu.Lock()
+	dead := maps.Clone(g.others)
+	g.mu.Unlock()
+	for i := 0; i < len(live.Summaries) && len(dead) > 0; i++ {
+		live.Summaries[i].EachBlob(func(id shard.BlobID) { delete(dead, id) })
+	}
+	for id, b := range dead {
+		if b.liveAt <= at {
+			g.mu.Lock()
+			if g.others[id] == b {
+				delete(g.others, id)
+			}
+			g.mu.Unlock()
+			b.drop()
+		}
+	}
+}
+
 // Used reports whether Block was called since the last call to Used.
 func (g *Group) Used() bool {
 	g.mu.Lock()
@@ -176,7 +211,7 @@ func (g *Group) Retain(at logtypes.Position, live func(shard.BlockID) bool) {
 			delete(g.blocks, id)
 		}
 	}
-	retire := len(g.blocks) == 0 && !g.retired
+	retire := len(g.blocks)+len(g.others) == 0 && !g.retired
 	g.retired = g.retired || retire
 	g.mu.Unlock()
 
@@ -191,4 +226,7 @@ func (g *Group) Retain(at logtypes.Position, live func(shard.BlockID) bool) {
 }
 
 // Drop drops every block of the group.
-func (g *Group) Drop() { g.Retain(^logtypes.Position(0), func(shard.BlockID) bool { return false }) }
+func (g *Group) Drop() {
+	g.RetainOthers(^logtypes.Position(0), new(shard.Dataset))
+	g.Retain(^logtypes.Position(0), func(shard.BlockID) bool { return false })
+}

@@ -109,6 +109,7 @@ func (l *Leaf) sweep(now time.Time, period time.Duration, last map[*blockcache.G
 		case !followed || now.Sub(is.used) > idleAfter:
 			g.Drop()
 		case used || is.changed != was.changed:
+			g.RetainOthers(at, &live)
 			g.Retain(at, func(id shard.BlockID) bool { return live.Block(id) != nil })
 		}
 		next[g] = is

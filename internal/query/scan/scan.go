@@ -146,6 +146,11 @@ type Scanner struct {
 	criteria     *memo.Map[conditionKey, *engine.Criterion]
 	filtered     *memo.Map[shard.DatasetID, *fieldUses]
 	dictionaries *dictionaries
+
+	// Summaries counts how those have been read.
+	Summaries SummaryCounts
+	// Lost, if set, is told of a summary that can never be read. It must not wait.
+	Lost func(shard.DatasetID, logtypes.Shard, *shard.Summary)
 }
 
 // New returns a scanner, which the caller must Close. It gives one job at most
@@ -193,14 +198,19 @@ func (s *Scanner) ScanHere(ctx context.Context, job *Job, snapshots []Snapshot) 
 }
 
 func (s *Scanner) scanParts(ctx context.Context, job *Job, parts []Part) (Result, error) {
-	shared := engine.Share(job.Plan, func(string) *engine.Dictionary { return nil })
-	if !job.NoDictionaries {
-		shared = s.Share(job.Dataset, job.Plan)
-	}
+	shared := s.shareFor(job)
 	if first, pays := shared.WithoutStar(); pays && len(parts) > 1 {
 		return s.scanTwice(ctx, job, first, shared, parts)
 	}
 	return s.newRun(job, shared).scan(ctx, tasksOf(parts))
+}
+
+// shareFor is Share for a job that may have to do without dictionaries.
+func (s *Scanner) shareFor(job *Job) *engine.Shared {
+	if job.NoDictionaries {
+		return engine.Share(job.Plan, func(string) *engine.Dictionary { return nil })
+	}
+	return s.Share(job.Dataset, job.Plan)
 }
 
 // scanTwice finds the events that a plan keeps, and only then reads all of their fields.

@@ -20,9 +20,14 @@ type Spreader interface {
 	Bytes() int64
 }
 
-// Scan evaluates the job's plan over exactly the visible rows of the snapshots. An
-// error is the query's, not a shard's.
+// Scan evaluates the job's plan over exactly the visible rows of the snapshots, from their summaries where it can.
+// An error is the query's, not a shard's.
 func (s *Scanner) Scan(ctx context.Context, job *Job, snapshots []Snapshot) (Result, error) {
+	return s.Cover(ctx, job, snapshots).Scan(ctx)
+}
+
+// scanBlocks is Scan without summaries.
+func (s *Scanner) scanBlocks(ctx context.Context, job *Job, snapshots []Snapshot) (Result, error) {
 	if job.Spreader != nil && !HasSamples(snapshots) {
 		return job.Spreader.Scan(ctx, job, snapshots)
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/admit"
 	"github.com/lanternwatch/shardlog/internal/admit/guard"
 	"github.com/lanternwatch/shardlog/internal/engine"
+	"github.com/lanternwatch/shardlog/internal/query/scan"
 	"github.com/lanternwatch/shardlog/internal/query/views/grid"
 	"github.com/lanternwatch/shardlog/internal/query/views/meta"
 	"github.com/lanternwatch/shardlog/internal/query/views/policy"
@@ -62,7 +63,11 @@ func (m *Manager) audit(ctx context.Context, q query) time.Duration {
 	q.job.Plan = &plan
 	var agrees bool
 	err := guard.Run(func() (err error) {
-		agrees, err = m.compare(ctx, &q)
+		if q.summarized {
+			agrees, err = m.compareSummaries(ctx, &q)
+		} else {
+			agrees, err = m.compare(ctx, &q)
+		}
 		return err
 	})
 	used := m.endJob(q.job)
@@ -71,8 +76,14 @@ func (m *Manager) audit(ctx context.Context, q query) time.Duration {
 	}
 	switch {
 	case err != nil: // It proves nothing.
+	case agrees && q.summarized:
+		m.counts.Add(tally.SummaryAudited, 1)
 	case agrees:
 		m.counts.Add(tally.Audited, 1)
+	case q.summarized:
+		m.logger.Error("summaries differed from a plain scan, and were dropped: please report this",
+			"dataset", q.set.dataset, "from", plan.Range.Min, "to", plan.Range.Max)
+		m.counts.Add(tally.AuditMismatch, 1)
 	default:
 		m.logger.Error("a view differed from a plain scan, and was dropped: please report this",
 			"dataset", q.set.dataset, "from", plan.Range.Min, "to", plan.Range.Max)
@@ -120,14 +131,23 @@ func (m *Manager) compare(ctx context.Context, q *query) (agrees bool, err error
 	if err != nil {
 		return false, err
 	}
-	want, err := m.cfg.Scanner.Scan(ctx, q.job, r.Snapshots)
+	return m.agreesWithScan(ctx, q.job, got, r.Snapshots)
+}
+
+// agreesWithScan compares a result with that of a plain scan, which uses no summaries.
+func (m *Manager) agreesWithScan(ctx context.Context, job *scan.Job, got scan.Result, snapshots []scan.Snapshot) (bool, error) {
+	plain := *job
+	plain.NoResultCache = true
+	want, err := m.cfg.Scanner.Scan(ctx, &plain, snapshots)
 	if err != nil || len(got.Failures)+len(want.Failures) > 0 {
 		return false, errors.Join(err, errNoAudit)
 	}
-	if want.Partial == nil { // A partial with no rows need not be Empty: it may hold an index of no groups.
-		want.Partial = engine.NewPartial(q.job.Plan, q.job.Memory)
+	for _, r := range []*scan.Result{&got, &want} {
+		if r.Partial == nil { // A partial with no rows need not be Empty: it may hold an index of no groups.
+			r.Partial = engine.NewPartial(job.Plan, job.Memory)
+		}
 	}
-	slot := q.job.CPU.Slot()
+	slot := job.CPU.Slot()
 	defer slot.Release()
 	if err := slot.Acquire(ctx); err != nil {
 		return false, err
@@ -190,8 +210,10 @@ func (m *Manager) pickSample(q *query, s *state.State) {
 	if q.view != nil {
 		*q.job.Plan = *q.view.plan
 	}
-	// Some of the neighbours' rows are read as a window's edges are.
-	times := samples[way].times
-	q.job.Plan.Range = sql.Range{Min: times.Min - rand.Int64N(policy.AuditMargin),
-		Max: grid.Later(times.Max, rand.Int64N(policy.AuditMargin))}
+	q.job.Plan.Range = withMargins(samples[way].times)
+}
+
+// withMargins adds some of the neighbours' rows to a sample. They are read as a window's edges are.
+func withMargins(times sql.Range) sql.Range {
+	return sql.Range{Min: times.Min - rand.Int64N(policy.AuditMargin), Max: grid.Later(times.Max, rand.Int64N(policy.AuditMargin))}
 }

@@ -20,10 +20,18 @@ func (set *viewSet) observe(q *query, shards []logtypes.Shard, at policy.Moment)
 		return nil
 	}
 	v, repeated := set.remember(q.job.Plan, at)
+	q.repeated = repeated
+	if v != nil {
+		v.Summarized = set.manager.limits.NeedsNoView(&v.View, q.coverage)
+		q.summarized = v.Summarized
+	}
 	if !repeated {
 		set.noteFirstSight(v, q, at)
 	}
-	if v != nil {
+	if q.summarized {
+		set.deactivate(v)
+		v.standby = false
+	} else if v != nil {
 		v.ForRule = v.ForRule || q.job.CPU.Priority() == admit.Alert
 		if v.Active || set.admits(v, q, repeated, at) {
 			set.maintain(v, q, at.Now)
@@ -120,7 +128,7 @@ func (set *viewSet) noteFirstSight(v *view, q *query, at policy.Moment) {
 	}
 	f.together++
 	if !policy.IsDashboard(f.together) {
-		if v != nil && policy.MayBePanel(q.job.Plan) {
+		if v != nil && !v.Summarized && policy.MayBePanel(q.job.Plan) {
 			f.early = append(f.early, earlyPanel{v, q.job.Plan})
 			q.early, q.earlyUntil = v, f.since.Add(policy.TogetherWithin)
 		}

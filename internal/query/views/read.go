@@ -30,10 +30,16 @@ func (m *Manager) Scan(ctx context.Context, job *scan.Job, snapshots []scan.Snap
 	// All groups are observed before any is read, so that their builds run side by side.
 	var total scan.Result
 	var unserved []scan.Snapshot
-	queries := m.observe(job, snapshots)
+	summaries := m.newCoverer(ctx, job, snapshots)
+	queries := m.observe(job, snapshots, summaries)
+	m.wish(job, snapshots, slices.ContainsFunc(queries, func(q query) bool { return q.repeated }))
 	for i := range queries {
 		q := &queries[i]
-		if q.view == nil && !job.WarmOnly {
+		if q.summarized {
+			job.CPU.NoteRepeating()
+		}
+		q.summarized = q.summarized || !job.WarmOnly && q.skipsBuild(summaries)
+		if q.view == nil && !job.WarmOnly && !q.summarized {
 			q.awaitCompany(ctx)
 		}
 		if q.view != nil {
@@ -43,6 +49,11 @@ func (m *Manager) Scan(ctx context.Context, job *scan.Job, snapshots []scan.Snap
 	}
 	var scanning, waited bool
 	for _, q := range queries {
+		if q.summarized {
+			unserved = append(unserved, q.snapshots...)
+			defer m.maybeAudit(&q)
+			continue
+		}
 		q.scanning, q.waited = scanning, waited
 		read := q.read
 		if job.WarmOnly {
@@ -61,7 +72,7 @@ func (m *Manager) Scan(ctx context.Context, job *scan.Job, snapshots []scan.Snap
 			unserved = append(unserved, q.snapshots...)
 			continue
 		}
-		err = absorb(ctx, job, &total, result, err)
+		err = cmp.Or(err, total.Absorb(ctx, job, result))
 		if err != nil || len(total.Failures) > 0 {
 			return total, err
 		}
@@ -69,33 +80,16 @@ func (m *Manager) Scan(ctx context.Context, job *scan.Job, snapshots []scan.Snap
 	if len(unserved) == 0 {
 		return total, nil
 	}
-	result, err := m.cfg.Scanner.Scan(ctx, job, unserved)
+	if len(unserved) < len(snapshots) {
+		summaries = m.newCoverer(ctx, job, unserved)
+	}
+	result, err := summaries.cover().Scan(ctx)
+	if err != nil {
+		return scan.Result{}, err
+	}
 	result.Snapshots = unserved
-	return total, absorb(ctx, job, &total, result, err)
-}
-
-// absorb adds the outcome for some shards to that for others.
-func absorb(ctx context.Context, job *scan.Job, total *scan.Result, more scan.Result, err error) error {
-	if err != nil || len(more.Failures) > 0 {
-		if total.Partial != nil {
-			total.Partial.Release()
-		}
-		*total = scan.Result{Failures: more.Failures}
-		return err
-	}
-	total.Stats.Add(more.Stats)
-	total.Snapshots = append(total.Snapshots, more.Snapshots...)
-	if total.Partial == nil || more.Partial == nil {
-		total.Partial = cmp.Or(total.Partial, more.Partial)
-		return nil
-	}
-	defer more.Partial.Release()
-	slot := job.CPU.Slot()
-	defer slot.Release()
-	if err := slot.Acquire(ctx); err != nil {
-		return err
-	}
-	return total.Partial.Merge(more.Partial)
+	err = total.Absorb(ctx, job, result)
+	return total, err
 }
 
 // A query is a job's part in one group of shards.
@@ -104,6 +98,10 @@ type query struct {
 	snapshots []scan.Snapshot // by shard number
 	set       *viewSet
 	view      *view // nil if there is none
+	// coverage is that of the whole job, unless its window is short.
+	coverage policy.Coverage
+	// repeated says that the query has come before, and summarized that summaries answer it in place of a view.
+	repeated, summarized bool
 	// scanning is set if it has one of waiting.places, and waited if it is in waiting.count.
 	scanning, waited bool
 	// crowdedOut is set if it would have a view, but for its set's capacity.
@@ -113,14 +111,18 @@ type query struct {
 	earlyUntil time.Time
 }
 
-func (m *Manager) observe(job *scan.Job, snapshots []scan.Snapshot) (queries []query) {
+func (m *Manager) observe(job *scan.Job, snapshots []scan.Snapshot, summaries *coverer) (queries []query) {
+	var coverage policy.Coverage
+	if m.limits.SeriesOf(new(policy.NewView(job.Plan))) != nil {
+		coverage = summaries.coverage() // It reads blobs, which must not be done under a set's lock.
+	}
 	byShard := make(map[logtypes.Shard]*scan.Snapshot, len(snapshots))
 	for i := range snapshots {
 		byShard[snapshots[i].Shard] = &snapshots[i]
 	}
 	at := m.moment()
 	for key, shards := range m.groupsOf(job.Dataset, slices.Collect(maps.Keys(byShard))) {
-		q, blocks := query{job: job}, 0
+		q, blocks := query{job: job, coverage: coverage}, 0
 		for _, s := range shards {
 			q.snapshots, blocks = append(q.snapshots, *byShard[s]), blocks+len(byShard[s].Blocks)
 		}
@@ -130,6 +132,7 @@ func (m *Manager) observe(job *scan.Job, snapshots []scan.Snapshot) (queries []q
 				q.set = set
 				if job.Hedge {
 					q.view = set.find(job.Plan)
+					q.summarized = m.limits.NeedsNoView(new(policy.NewView(job.Plan)), coverage)
 				} else {
 					q.view = set.observe(&q, shards, at)
 				}

@@ -93,6 +93,7 @@ type Manager struct {
 	unpublished unpublished
 	audits      auditPace
 	waiting     waiting
+	notes       notes
 
 	// open ends when Run does, which then waits for background.
 	open       context.Context
@@ -124,6 +125,7 @@ func New(cfg Config, logger *slog.Logger) *Manager {
 		Writer: cfg.Writer, Scanner: cfg.Scanner, NewlyHidden: cfg.NewlyHidden,
 		SearchRows: m.limits.SearchRows, DeletedRows: m.limits.DeletedRows, Counts: &m.counts, Logger: logger,
 	})
+	m.notes.pending = map[note]bool{}
 	m.sets = map[setKey]*viewSet{}
 	m.grouping.Store(new(place.NewGrouping(1, cfg.Hurry)))
 	slots := cfg.CPU.Slots()

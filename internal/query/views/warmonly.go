@@ -12,7 +12,7 @@ import (
 
 // This file is for jobs that are WarmOnly.
 
-// IsCold reports whether the shards have been queried here, and none has a built view for the plan. Such a
+// IsCold reports whether the shards have been queried here, and none has a built view for the plan or summaries in its place. Such a
 // job can be refused before it reads the log, and before it has a view made that its tenant has no room to wait for.
 func (m *Manager) IsCold(id shard.DatasetID, shards []logtypes.Shard, plan *sql.Plan) (cold bool) {
 	for key := range m.groupsOf(id, shards) {
@@ -31,7 +31,7 @@ func (set *viewSet) isWarmFor(plan *sql.Plan) bool {
 	set.mu.Lock()
 	defer set.mu.Unlock()
 	v := set.find(plan)
-	return v != nil && v.Active && !v.Cold
+	return v != nil && (v.Summarized || v.Active && !v.Cold)
 }
 
 // readWarm is read for a query that may wait for an advance, as any must after a delete, but for no build.

@@ -78,7 +78,9 @@ func (b *Builder) scanPane(ctx context.Context, job scan.Job, s *bulkScan) error
 	}
 	snapshots := slices.Clone(b.Draft.Snapshots())
 	for i := range snapshots {
-		snapshots[i].Dataset = snapshots[i].Excerpt(merged[i])
+		whole := snapshots[i].Dataset
+		snapshots[i].Dataset = whole.Excerpt(merged[i])
+		snapshots[i].SummarySets, snapshots[i].Summaries = whole.SummarySets, whole.Summaries
 	}
 	plan := *s.target.Plan
 	plan.Range = s.Times()

@@ -111,17 +111,10 @@ func (c *Candidate) expectedRuns(v *View) int {
 	switch {
 	case c.Repeated:
 		return max(v.Runs, 1)
-	case !IsDashboard(c.Together) && slides(c.Plan, shortWindow), IsDashboard(c.Together) && c.isPanel():
+	case !IsDashboard(c.Together) && slides(c.Plan, shortWindow), IsDashboard(c.Together) && slides(c.Plan, math.MaxInt64):
 		return 1
 	}
 	return 0
-}
-
-// isPanel reports whether one of a dashboard's queries should share the build of the others. A long window does if it has few more rows.
-func (c *Candidate) isPanel() bool {
-	const mostMore = 2
-	recent := sql.Range{Min: c.Plan.Now - mediumWindow, Max: c.Plan.Now}
-	return slides(c.Plan, mediumWindow) || slides(c.Plan, math.MaxInt64) && c.Scan(c.Plan.Range) <= mostMore*c.Scan(recent)
 }
 
 // IsDashboard reports whether so many new queries together are most likely a dashboard's panels.

@@ -1,0 +1,263 @@
+package scan
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lanternwatch/shardlog/internal/admit/guard"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/query/blockcache"
+	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/summary"
+)
+
+// This file chooses which of a plan's rows come from summaries. There is one rule. Each block starts with the times that the plan
+// wants of it. A cell of a table may be used if all the times that its listed blocks have in it are still wanted, and they then no longer
+// are. What is left is scanned. So the window's edges, retention, late blocks and nested summaries need no cases of their own.
+
+// A Cover gives each of a job's rows to one table, or leaves it to be scanned.
+type Cover struct {
+	// Need is nil if no table can answer the plan, or if the dataset has no summaries. WhyNot then says which.
+	Need   *summary.Need
+	WhyNot error
+	// Summarized and Left guess the rows that tables stand for, and the others.
+	Summarized, Left int64
+
+	scanner   *Scanner
+	job       *Job
+	snapshots []Snapshot
+	store     *retryingStore
+	uses      []*use
+	// wanted has, by snapshot, the times that are left of each block that a table stands in for. They ascend.
+	wanted []map[*shard.Block][]sql.Range
+}
+
+// A candidate is a summary that may have a table for the plan.
+type candidate struct {
+	*shard.Summary
+	snapshot int
+	entry    *blockcache.Block
+	// blocks are those that it lists, and choices its tables for the plan.
+	blocks  []*shard.Block
+	choices []summary.Choice
+}
+
+// A use is some cells of one table.
+type use struct {
+	*candidate
+	summary.Choice
+	times []sql.Range
+}
+
+var (
+	errNoSummaries = errors.New("the dataset has no summaries")
+	errPlainScan   = errors.New("the request asks for a plain scan")
+	errSamples     = errors.New("the dataset has samples, whose repeats only a scan removes")
+)
+
+// Cover reads the directories of the summaries that it needs. One that can't be read is passed over.
+func (s *Scanner) Cover(ctx context.Context, job *Job, snapshots []Snapshot) *Cover {
+	c := &Cover{scanner: s, job: job, snapshots: snapshots, WhyNot: errNoSummaries}
+	switch {
+	case job.NoResultCache:
+		c.WhyNot = errPlainScan
+	case HasSamples(snapshots):
+		c.WhyNot = errSamples
+	case slices.ContainsFunc(snapshots, func(s Snapshot) bool { return len(s.SummarySets) > 0 }):
+		c.Need, c.WhyNot = summary.NeedOf(job.Plan)
+	}
+	if c.Need == nil {
+		return c
+	}
+	c.store, c.wanted = &retryingStore{store: s.blobs, readTimeout: job.ReadTimeout}, make([]map[*shard.Block][]sql.Range, len(snapshots))
+	byLength := c.candidates()
+	for _, length := range slices.Backward(slices.Sorted(maps.Keys(byLength))) {
+		c.choose(ctx, slices.DeleteFunc(byLength[length], func(from *candidate) bool { return !c.isWanted(from) }))
+	}
+	for i := range snapshots {
+		for b := range snapshots[i].BlocksBetween(job.Plan.Range.Min, job.Plan.Range.Max) {
+			for _, times := range c.wantedOf(i, b) {
+				c.Left += Part{Block: b, Within: times}.Rows()
+			}
+		}
+	}
+	return c
+}
+
+func timesOf(s *shard.Summary) sql.Range {
+	return sql.Range{Min: int64(s.Times.From), Max: int64(s.Times.To) - 1}
+}
+
+// candidates returns them by their lengths.
+func (c *Cover) candidates() map[logtypes.Time][]*candidate {
+	byLength := map[logtypes.Time][]*candidate{}
+	for i := range c.snapshots {
+		snapshot := &c.snapshots[i]
+		for _, stored := range snapshot.SummarySets {
+			set, err := summary.ParseSet(stored.Spec)
+			if err != nil || !c.Need.MayUse(set) {
+				continue
+			}
+			for _, s := range snapshot.SummariesOf(stored.ID) {
+				if length := s.Times.To - s.Times.From; !timesOf(s).Intersect(c.job.Plan.Range).Empty() {
+					byLength[length] = append(byLength[length], &candidate{Summary: s, snapshot: i})
+				}
+			}
+		}
+	}
+	return byLength
+}
+
+func (c *Cover) wantedOf(snapshot int, b *shard.Block) []sql.Range {
+	if times, changed := c.wanted[snapshot][b]; changed {
+		return times
+	}
+	if times := c.snapshots[snapshot].Visible(b, c.job.Plan.Range); !times.Empty() {
+		return []sql.Range{times}
+	}
+	return nil
+}
+
+// isWanted finds a candidate's blocks, and reports whether any of their times in it are still wanted.
+func (c *Cover) isWanted(from *candidate) (wanted bool) {
+	times := timesOf(from.Summary)
+	for _, id := range from.Blocks {
+		b := c.snapshots[from.snapshot].Block(id)
+		if b == nil { // The snapshot is an excerpt, and this block's rows are not to count.
+			return false
+		}
+		from.blocks = append(from.blocks, b)
+		wanted = wanted || slices.ContainsFunc(c.wantedOf(from.snapshot, b), func(r sql.Range) bool { return !r.Intersect(times).Empty() })
+	}
+	return wanted
+}
+
+// choose uses what it can of some summaries of one length, the cheapest tables first.
+func (c *Cover) choose(ctx context.Context, candidates []*candidate) {
+	var fetches errgroup.Group
+	fetches.SetLimit(maxFetchers)
+	for _, from := range candidates {
+		from.entry = c.entryOf(from.snapshot, from.Blob)
+		read := func() error {
+			if directory := c.directoryOf(ctx, from); directory != nil {
+				from.choices = directory.Choices(c.Need)
+			}
+			return nil
+		}
+		if from.entry.Derived(directoryTag) != nil {
+			_ = read()
+		} else {
+			fetches.Go(func() error { return guard.Run(read) })
+		}
+	}
+	_ = fetches.Wait() // A summary whose reading panicked has no choices.
+	var offers []*use
+	for _, from := range candidates {
+		for _, choice := range from.choices {
+			offers = append(offers, &use{candidate: from, Choice: choice})
+		}
+	}
+	slices.SortStableFunc(offers, func(a, b *use) int { return cmp.Compare(a.costOfRow(), b.costOfRow()) })
+	for _, u := range offers {
+		c.take(u)
+	}
+}
+
+func (u *use) costOfRow() float64 { return float64(u.Work()) / float64(max(u.Rows, 1)) }
+
+// take gives a table all the cells that it may have, unless scanning their rows is quicker.
+func (c *Cover) take(u *use) {
+	whole, cells := timesOf(u.Summary), sql.Grid{Width: u.Width}
+	u.times = []sql.Range{whole}
+	for _, b := range u.blocks {
+		for _, unwanted := range without([]sql.Range{Times(b).Intersect(whole)}, c.wantedOf(u.snapshot, b)...) {
+			u.times = without(u.times, sql.Range{Min: cells.Floor(unwanted.Min), Max: cells.Floor(unwanted.Max) + u.Width - 1})
+		}
+	}
+	var rows int64
+	parts := c.partsOf(u)
+	for _, p := range parts {
+		rows += p.Rows()
+	}
+	if len(parts) == 0 || rows < u.Work() && !c.scanner.hurry {
+		return
+	}
+	if c.wanted[u.snapshot] == nil {
+		c.wanted[u.snapshot] = map[*shard.Block][]sql.Range{}
+	}
+	for _, b := range u.blocks {
+		c.wanted[u.snapshot][b] = without(c.wantedOf(u.snapshot, b), u.times...)
+	}
+	c.uses, c.Summarized = append(c.uses, u), c.Summarized+rows
+}
+
+// partsOf returns the rows that a use stands for.
+func (c *Cover) partsOf(u *use) (parts []Part) {
+	for _, b := range u.blocks {
+		for _, times := range u.times {
+			if within := times.Intersect(Times(b)); !within.Empty() {
+				parts = append(parts, Part{&c.snapshots[u.snapshot], b, within})
+			}
+		}
+	}
+	return parts
+}
+
+// without returns the times of some ranges that are in none of some others. It keeps their order.
+func without(ranges []sql.Range, others ...sql.Range) []sql.Range {
+	for _, other := range others {
+		var left []sql.Range
+		for _, r := range ranges {
+			if r.Intersect(other).Empty() {
+				left = append(left, r)
+				continue
+			}
+			if r.Min < other.Min {
+				left = append(left, sql.Range{Min: r.Min, Max: other.Min - 1})
+			}
+			if r.Max > other.Max {
+				left = append(left, sql.Range{Min: other.Max + 1, Max: r.Max})
+			}
+		}
+		ranges = left
+	}
+	return ranges
+}
+
+// rest returns what no table stands for: snapshots with the blocks that none has any row of, and the parts of the others.
+func (c *Cover) rest() (untouched []Snapshot, parts []Part) {
+	for i := range c.snapshots {
+		snapshot := c.snapshots[i]
+		var blocks []*shard.Block
+		for b := range snapshot.BlocksBetween(c.job.Plan.Range.Min, c.job.Plan.Range.Max) {
+			times, touched := c.wanted[i][b]
+			if !touched {
+				blocks = append(blocks, b)
+			}
+			for _, within := range times {
+				parts = append(parts, Part{&c.snapshots[i], b, within})
+			}
+		}
+		snapshot.Dataset = snapshot.Excerpt(blocks)
+		untouched = append(untouched, snapshot)
+	}
+	return untouched, parts
+}
+
+// Tables describes those that the cover uses.
+func (c *Cover) Tables() string {
+	specs := map[*summary.Spec]bool{}
+	for _, u := range c.uses {
+		specs[u.Spec] = true
+	}
+	names := sql.Map(slices.Collect(maps.Keys(specs)), (*summary.Spec).String)
+	slices.Sort(names)
+	return strings.Join(slices.Compact(names), "; ")
+}

@@ -1,0 +1,139 @@
+package views
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	"github.com/lanternwatch/shardlog/internal/admit"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/query/scan"
+	"github.com/lanternwatch/shardlog/internal/query/views/grid"
+	"github.com/lanternwatch/shardlog/internal/query/views/policy"
+	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/summary"
+)
+
+// Package scan reads summaries. This file has what views add: doing without a view, wishing for tables, and auditing them.
+
+// A coverer finds out what summaries have of a job's rows, once somebody asks.
+type coverer struct {
+	cover    func() *scan.Cover
+	coverage func() policy.Coverage
+}
+
+func (m *Manager) newCoverer(ctx context.Context, job *scan.Job, snapshots []scan.Snapshot) *coverer {
+	c := &coverer{cover: sync.OnceValue(func() *scan.Cover { return m.cfg.Scanner.Cover(ctx, job, snapshots) })}
+	c.coverage = sync.OnceValue(func() policy.Coverage {
+		coverage := policy.Coverage{Summarized: c.cover().Summarized, Left: c.cover().Left}
+		recent := sql.Range{Min: job.Plan.Now - policy.RecentRows, Max: job.Plan.Now}
+		for i := 0; i < len(snapshots) && coverage.Summarized > 0; i++ {
+			for b := range snapshots[i].BlocksBetween(recent.Min, recent.Max) {
+				coverage.Recent += scan.Part{Block: b, Within: recent}.Rows()
+			}
+		}
+		return coverage
+	})
+	return c
+}
+
+// skipsBuild reports whether the query is to be answered from summaries while it has no view that is built. An alert's build is soon done.
+func (q *query) skipsBuild(c *coverer) bool {
+	if q.set == nil || q.job.ForRule || q.job.CPU.Priority() == admit.Alert {
+		return false
+	}
+	if o, maintained := q.look(); q.view != nil && maintained && !o.cold {
+		return false
+	}
+	return c.coverage().SparesWait()
+}
+
+// A note is a record about summaries that nobody waits for. about tells it from the shard's others.
+type note struct {
+	dataset shard.DatasetID
+	shard   logtypes.Shard
+	about   string
+}
+
+// notes are those that are being written.
+type notes struct {
+	mu      sync.Mutex
+	pending map[note]bool
+}
+
+// write appends a record in the background, unless the same or too many are under way. One that is lost is written again by a later query.
+func (m *Manager) write(n note, record shard.Record) {
+	m.notes.mu.Lock()
+	defer m.notes.mu.Unlock()
+	if m.notes.pending[n] || len(m.notes.pending) >= policy.MaxNotes {
+		return
+	}
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	m.notes.pending[n] = m.spawn(func(ctx context.Context) {
+		ctx, cancel := context.WithTimeout(ctx, policy.PatientRead)
+		defer cancel()
+		if _, err := m.cfg.Writer.Append(ctx, n.shard, record); err != nil {
+			m.logger.Debug("a record about summaries was not written", "dataset", n.dataset, "shard", n.shard, "error", err)
+		}
+		m.notes.mu.Lock()
+		defer m.notes.mu.Unlock()
+		delete(m.notes.pending, n)
+	})
+}
+
+// DropSummary has compactors make one anew.
+func (m *Manager) DropSummary(id shard.DatasetID, in logtypes.Shard, s *shard.Summary) {
+	m.write(note{id, in, s.Blob.Name(in)}, &shard.DropSummaries{Dataset: id, Blobs: []shard.BlobID{s.Blob}})
+}
+
+// wish tells compactors of the table that would answer a query, whether or not they have it.
+func (m *Manager) wish(job *scan.Job, snapshots []scan.Snapshot, repeated bool) {
+	if job.Hedge || !slices.ContainsFunc(snapshots, func(s scan.Snapshot) bool { return len(s.SummarySets) > 0 }) {
+		return
+	}
+	need, err := summary.NeedOf(job.Plan)
+	if err != nil {
+		return
+	}
+	window, wishes := m.limits.WishWindow(job.Plan, need.HasCuts(), repeated)
+	if !wishes {
+		return
+	}
+	table := need.Wish(window)
+	spec, now := table.Encode(), logtypes.TimeOf(m.cfg.Now())
+	for i := range snapshots {
+		if snapshots[i].NeedsWish(spec, now) {
+			record := &shard.WishTable{Dataset: job.Dataset, Wish: shard.Wish{Spec: spec, Fields: table.Fields()}}
+			m.write(note{job.Dataset, snapshots[i].Shard, spec}, record)
+		}
+	}
+}
+
+// compareSummaries is compare for a query that had no view. Its sample is some of one summary's times, and a little of their neighbours'.
+func (m *Manager) compareSummaries(ctx context.Context, q *query) (agrees bool, err error) {
+	var times sample
+	for _, snapshot := range q.snapshots {
+		for _, s := range snapshot.Summaries {
+			if cell := (sql.Range{Min: int64(s.Times.From), Max: int64(s.Times.To) - 1}); grid.Overlap(cell, q.job.Plan.Range) {
+				times.offer(0, policy.AuditedPart(cell, int64(s.Rows), rand.Int64()))
+			}
+		}
+	}
+	q.job.Plan.Range = withMargins(times.times)
+	cover := m.cfg.Scanner.Cover(ctx, q.job, q.snapshots)
+	if times.among == 0 || cover.Summarized == 0 {
+		return false, errNoAudit
+	}
+	got, err := cover.Scan(ctx)
+	if err != nil {
+		return false, err
+	}
+	agrees, err = m.agreesWithScan(ctx, q.job, got, q.snapshots)
+	if err == nil && !agrees {
+		cover.Distrust()
+	}
+	return agrees, err
+}
