@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 
@@ -32,8 +33,7 @@ func sameExpr(a, b *sql.Expr) bool {
 
 // sameNodes compares what the expressions' text leaves out.
 func sameNodes(a, b *sql.Expr) bool {
-	return a.Op == b.Op && a.Name == b.Name && a.Slot == b.Slot && a.Value == b.Value && a.Type == b.Type &&
-		a.Declared == b.Declared && a.Warn == b.Warn && slices.EqualFunc(a.Args, b.Args, sameNodes)
+	return a.Slot == b.Slot && a.Warn == b.Warn && bytes.Equal(a.AppendIdentity(nil), b.AppendIdentity(nil)) && slices.EqualFunc(a.Args, b.Args, sameNodes)
 }
 
 // MergeDerived adds what other holds, from whose plan the partial's must be Derivable.
