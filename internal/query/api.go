@@ -1,12 +1,14 @@
 package query
 
 import (
+	"context"
 	"time"
 
 	"github.com/lanternwatch/shardlog/client/affinity"
 	"github.com/lanternwatch/shardlog/internal/base/access"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/value"
+	"github.com/lanternwatch/shardlog/internal/query/leaf"
 	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/relational"
 	"github.com/lanternwatch/shardlog/internal/shard"
@@ -64,6 +66,8 @@ type Request struct {
 	onePass bool
 	// foreseen has the query get its views, and no answer.
 	foreseen bool
+	// explained, if set, is given the plan of a scan within a composite statement, in place of running it.
+	explained func(context.Context, leaf.Request, *sql.Plan) error
 }
 
 // Bounds on a query's time and on its result.

@@ -146,7 +146,7 @@ func (n *Node) withComposite(ctx context.Context, tenant Tenant, req Request, st
 			defer c.slot.Release()
 			weighted, derived := forPlanning(assumed, &req)
 			return do(c, relational.Request{Statement: statement, Now: req.Now.UnixNano(), Params: req.Params, User: tenant.Name, Session: req.Session,
-				Source: c, Weighted: weighted, Derived: derived, Options: req.options, ByBytes: byBytes, Memory: e.memory, MaxRows: MaxRows})
+				Source: c, Summaries: c.explainSummaries, Weighted: weighted, Derived: derived, Options: req.options, ByBytes: byBytes, Memory: e.memory, MaxRows: MaxRows})
 		})
 		if r, again := errors.AsType[*replan](err); again {
 			byBytes = maps.Clone(byBytes) // A scan that was given up may still read it.
@@ -198,16 +198,20 @@ func (c *composite) Scan(scan relational.Scan) (table *relational.Table, err err
 	return table, err
 }
 
-// scan is safe for concurrent use. The caller must hold no processor.
-func (c *composite) scan(ctx context.Context, scan relational.Scan) (*relational.Table, error) {
+func (c *composite) requestFor(scan relational.Scan) Request {
 	req := c.request
 	req.SQL, req.fragment, req.Params, req.within, req.onePass = "", scan.Fragment, scan.Params, c, scan.Rows
 	req.Unweighted, req.definitions = !scan.Weighted, nil
 	if fields := c.byBytes[scan.Dataset]; fields != nil {
 		req.options = req.options.With(sql.Map(fields, sql.BytesOption)...)
 	}
+	return req
+}
+
+// scan is safe for concurrent use. The caller must hold no processor.
+func (c *composite) scan(ctx context.Context, scan relational.Scan) (*relational.Table, error) {
 	start := time.Now()
-	answer, err := c.node.query(ctx, c.tenant, req, c.req.ReadTimeout)
+	answer, err := c.node.query(ctx, c.tenant, c.requestFor(scan), c.req.ReadTimeout)
 	if err != nil {
 		return nil, err
 	}

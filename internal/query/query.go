@@ -179,6 +179,9 @@ func (n *Node) runPlan(ctx context.Context, tenant Tenant, req Request, plan *sq
 	if req.foreseen {
 		return nil, n.mention(ctx, whole, plan)
 	}
+	if req.explained != nil {
+		return new(Answer), req.explained(ctx, whole, plan)
+	}
 	failed, _ := n.unpruned.Get(kind)
 	whole.Ask = engine.Ask{Pruned: time.Since(failed) > unprunedFor, Share: 1}
 	outOfMemory, _ := n.splitKinds.Get(kind)

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -324,4 +325,23 @@ func TestALostSummaryCostsAScanAndIsDropped(t *testing.T) {
 	s.eventually("it is dropped", func() bool {
 		return !slices.ContainsFunc(s.snapshot(in).Summaries, func(kept *shard.Summary) bool { return kept.Blob == lost })
 	})
+}
+
+func TestExplainSaysWhetherSummariesAnswer(t *testing.T) {
+	t.Parallel()
+	s, _ := settledStage(t)
+	for text, want := range map[string]string{
+		"SELECT status, sum(bytes) FROM d GROUP BY 1":                            `Summaries: used for about`,
+		"SELECT count(*) FROM d WHERE ms > 3":                                    `a scan is needed: none of these times has a table of count(*) by "ms" cut at [3]`,
+		"SELECT count(*), percentile_disc(0.5) WITHIN GROUP (ORDER BY v) FROM d": `a scan is needed: percentile_disc("v", 0.5) takes every value`,
+		"SELECT v FROM d LIMIT 1":                                                "a scan is needed: the query lists events",
+	} {
+		for _, explain := range []string{"EXPLAIN ", "EXPLAIN ANALYZE "} {
+			a, err := s.try(Request{SQL: explain + text})
+			s.must(err)
+			if got := fmt.Sprint(a.Rows); !strings.Contains(got, want) {
+				t.Errorf("%s gave %s, which lacks %s", explain+text, got, want)
+			}
+		}
+	}
 }

@@ -129,7 +129,9 @@ type Request struct {
 	Session Session
 	Source  Source
 	Memory  Budget
-	MaxRows int
+	// Summaries, if set, says for EXPLAIN whether summaries answer a scan.
+	Summaries func(Scan) ([]string, error)
+	MaxRows   int
 	// Weighted has the datasets whose events have weights. A Kept must be shared only by requests that have the same.
 	Weighted []string
 	// Derived has the expressions of each dataset's derived fields. A Kept needs the same of these too.

@@ -288,6 +288,9 @@ func (p *planner) scan(s *scan) *operator {
 	op = p.operator(label, func(yield func(int64) bool) {
 		if result == nil {
 			result, op.cost = p.fetch(write())
+			if cost := op.cost; p.Statement.Explain != parse.NoExplain && cost != nil {
+				op.cost = func() []string { return append(cost(), p.summariesOf(write())...) }
+			}
 			for i, v := range s.into {
 				v.likely, v.likelyKnown = result.Columns[i].Type, true
 			}
@@ -306,10 +309,21 @@ func (p *planner) scan(s *scan) *operator {
 	if p.Statement.Explain == parse.ExplainPlan {
 		op.cost = func() []string {
 			d := p.described[s.table.dataset]
-			return []string{fmt.Sprintf("Dataset: %d shards, %d blocks, %d events", d.Shards, d.Blocks, d.Rows)}
+			lines := []string{fmt.Sprintf("Dataset: %d shards, %d blocks, %d events", d.Shards, d.Blocks, d.Rows)}
+			if independent {
+				lines = append(lines, p.summariesOf(write())...)
+			}
+			return lines
 		}
 	}
 	return op
+}
+
+func (x *execution) summariesOf(s Scan) []string {
+	if x.Summaries == nil {
+		return nil
+	}
+	return must(x.Summaries(s))
 }
 
 // planConstants plans the subqueries that will be written into a scan, and reports whether there are any.

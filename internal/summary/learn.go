@@ -16,7 +16,7 @@ import (
 const (
 	// A field is few-valued up to fewValues, and may be a key of a learned table up to someValues.
 	fewValues, someValues = 64, 1024
-	// The base has the few-valued fields that nearly all events have, while its classes stay within baseClasses.
+	// The base has the few-valued fields that most events have, while its classes stay within baseClasses.
 	baseClasses, mostBaseKeys = 1536, 8
 	// mostCandidates bounds the fields whose values are counted.
 	mostCandidates = 48
@@ -111,8 +111,8 @@ type profile struct {
 
 func (p profile) key() engine.ClassKey { return engine.ClassKey{Field: p.name, Detail: engine.Values} }
 
-// isCommon reports whether nearly all events have the field.
-func (p profile) isCommon() bool { return p.share >= 0.9 }
+// isCommon reports whether most events have the field.
+func (p profile) isCommon() bool { return p.share >= 0.6 }
 
 // profiles returns the fields that one event in a hundred has, the commonest first.
 func (l *sampler) profiles() (all []profile) {
