@@ -27,6 +27,6 @@ The log's state takes under 80 bytes for each tombstone, so about 1.2 KB for a m
 
 The fault checker's feature `marks` fills small datasets, waits until their claims have gone, removes the documents in each of three ways, and resends them. A run fails unless a tombstone was stripped and a lookup found a mark in one. It caught both planted bugs: a block that is removed unread leaves no tombstone, and a merge leaves none.
 
-## What is left
+## A wrong guess
 
-A tombstone's window goes by the log's time, as a hidden row's does, and is not prolonged by an outage as a key's is.
+Tombstones first ended with a `Release`, a key window after the delete by the stamps, as hidden rows always had. But neither an outage nor a leap of the clocks counts in a key window, and the end of an outage is just when shippers resend. Both now go by the shard's service. Readers do not know that, so a worker asks the log for it and appends an `EndTombstones`.

@@ -2,9 +2,10 @@ package compactor
 
 import (
 	"context"
+	"errors"
 	"slices"
+	"time"
 
-	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/engine"
 	"github.com/lanternwatch/shardlog/internal/shard"
@@ -12,11 +13,20 @@ import (
 
 // deletedMarks returns the marks of the rows that a merge drops for the deletes of the last key window: see shard/tombstones.go.
 func (t *task) deletedMarks(ctx context.Context, listed []*shard.Block, inputs []block.MergeInput) (marks []block.Mark, _ error) {
-	var windowStart logtypes.Time
-	t.worker.Reader.Peek(t.shard, func(c *shard.Catalog) { windowStart = t.snap.Time.Add(-c.KeyWindow) })
+	if !slices.ContainsFunc(listed, func(b *shard.Block) bool { return b.HasIDs && len(t.snap.DeletesFor(b)) > 0 }) {
+		return nil, nil
+	}
+	var window time.Duration
+	if !t.worker.Reader.Peek(t.shard, func(c *shard.Catalog) { window = c.KeyWindow }) {
+		return nil, errors.New("the shard is not being replayed")
+	}
+	horizon, err := t.client.Horizon(ctx, t.dataset, t.shard, window)
+	if err != nil {
+		return nil, err
+	}
 	for i, in := range inputs {
 		deletes := t.snap.DeletesFor(listed[i])
-		firstRecent := slices.IndexFunc(deletes, func(d shard.Predicate) bool { return d.Time >= windowStart })
+		firstRecent := slices.IndexFunc(deletes, func(d shard.Predicate) bool { return d.Time >= horizon })
 		if !listed[i].HasIDs || len(in.Drop) == 0 || firstRecent < 0 {
 			continue
 		}

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
@@ -113,6 +114,30 @@ func TestAFullStoreIsFreedOfADeletedBlockWithIDs(t *testing.T) {
 		s.mustCollect(whole, 2*time.Minute)
 		if left := s.tombstones(); len(left) != 1 || !left[0].Blob.IsUnstored() {
 			t.Errorf("nothing says that marks were given up: %v", left)
+		}
+	})
+}
+
+// KN8. Without heartbeats, the shard does not serve.
+func TestAnOutageEndsNoTombstone(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		s := newOneShard(t, nil)
+		beat := func() {
+			must(s.writer.Append(t.Context(), 0, &shard.Heartbeat{Witnessed: logtypes.Time(time.Now().UnixNano()), KeyWindow: time.Hour}))
+		}
+		beat()
+		s.deleteIDs(10)
+		defer s.startWorker()()
+		time.Sleep(90 * time.Minute)
+		for served := time.Duration(0); served < 70*time.Minute; served += time.Minute {
+			if served < time.Hour && len(s.tombstones()) == 0 {
+				t.Fatalf("the tombstone has gone after %v of service", served)
+			}
+			beat()
+			time.Sleep(time.Minute)
+		}
+		if len(s.tombstones()) > 0 {
+			t.Error("the tombstone has outlasted its window")
 		}
 	})
 }

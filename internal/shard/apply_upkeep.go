@@ -54,7 +54,9 @@ func (r *Release) apply(c *Catalog) Verdict {
 	c.Floor, c.Released = c.Reachable(), c.Time
 	c.dropOldAnnouncements()
 	c.dropOldSlices()
-	c.dropOldTombstones()
+	for _, d := range c.datasets {
+		c.postponeErasure(d)
+	}
 	c.OpenEra = max(c.OpenEra, EraOf(c.Time.Add(-r.Grace)))
 	for len(c.Checkpoints) > 0 && c.Checkpoints[0].At < c.Floor {
 		c.Garbage = append(c.Garbage, Garbage{c.Checkpoints[0].Blob, c.Floor})

@@ -1,10 +1,12 @@
 package shard
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
 	"github.com/lanternwatch/shardlog/internal/base/codec"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 )
 
 // Excerpt returns as much of the dataset as it takes to scan some of its blocks,
@@ -38,6 +40,8 @@ type AskBlocks struct {
 
 	// Found is an Excerpt, with the tombstones that meet those times.
 	Found Dataset
+	// Horizon is as in AskForgotten. It is zero unless some of what was found has ids, which needs cluster version 4.
+	Horizon logtypes.Time
 }
 
 func (q *AskBlocks) ask(c *codec.Codec) {
@@ -50,6 +54,12 @@ func (q *AskBlocks) answer(m *Machine) {
 	d := m.catalog.lookup(q.Dataset)
 	q.Found = d.Excerpt(slices.Collect(d.BlocksBetween(q.First, q.Last)))
 	q.Found.setTombstones(without(d.Tombstones(), func(t *Tombstone) bool { return t.Times.Last < q.First || q.Last < t.Times.First }))
+	if len(q.Found.Tombstones()) > 0 || slices.ContainsFunc(q.Found.Blocks, func(b *Block) bool { return b.HasIDs }) {
+		q.Horizon = m.horizon(cmp.Or(m.memories[q.Dataset], &memory{}), m.catalog.KeyWindow)
+	}
 }
 
-func (q *AskBlocks) reply(c *codec.Codec) { q.Found.codeExcerpt(c) }
+func (q *AskBlocks) reply(c *codec.Codec) {
+	q.Found.code(c)
+	c.Sections(codec.ByTag(append(q.Found.sections(), timeSection(tagHorizon, &q.Horizon)))...)
+}

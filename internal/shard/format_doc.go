@@ -91,7 +91,8 @@ package shard
 //     drop.
 //   - 51, in Data; dataset, from version 4: Nothing, and the block has events with ids; a flag for each block that may.
 //   - 52, in Compaction; dataset, from version 4: Uploads that have the marks of the deleted rows which it drops; the
-//     tombstones. Those and the record StripTombstones (102) are laid out in `tombstones.go`.
+//     tombstones. Those, StripTombstones (102) and EndTombstones (103) are laid out in `tombstones.go`.
+//   - 53, in the answer to AskBlocks, from version 4: The time before which the key windows of deletes have ended.
 //   - 60, in Configure, PutRule, PutDashboard, NoteCall: The bits of what the call sets (existence, partitions,
 //     retention, autoscale, erase_within, equal_requests, derived, weight; all for a drop, a rule or a dashboard), and
 //     how far a wait for calls without a key has moved its date.

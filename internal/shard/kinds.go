@@ -73,6 +73,7 @@ var kinds = [256]kindInfo{
 
 	101: record[NoteFinalized](logtypes.Reclaims),
 	102: record[StripTombstones](logtypes.Reclaims),
+	103: record[EndTombstones](logtypes.Reclaims),
 
 	112: record[SaveSummary](logtypes.Adds),
 	113: record[CorrectSummaries](logtypes.Adds),

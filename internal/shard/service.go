@@ -79,7 +79,7 @@ func (m *Machine) awaitsService() bool {
 		}
 	}
 	for _, d := range m.catalog.datasets {
-		if d.awaitsOthers() {
+		if d.awaitsOthers() || len(d.Tombstones()) > 0 {
 			return true
 		}
 	}

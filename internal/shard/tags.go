@@ -50,6 +50,7 @@ const (
 	tagSettingsVersion    codec.Tag = 50
 	tagHasIDs             codec.Tag = 51
 	tagTombstones         codec.Tag = 52
+	tagHorizon            codec.Tag = 53
 	tagSets               codec.Tag = 60
 	tagConfirms           codec.Tag = 61
 	tagByDataset          codec.Tag = 70

@@ -12,6 +12,7 @@ import (
 //
 // A compaction writes those of the rows that it drops. A block that a record removes unread is its own tombstone, until
 // a StripTombstones swaps it for its marks. Ids belong to a dataset's incarnation, so a drop leaves none.
+// The window goes by the shard's service, as a key's does, so it takes an EndTombstones to end it.
 
 // A Tombstone is a block that has the marks of deleted events. It never changes.
 type Tombstone struct {
@@ -87,10 +88,9 @@ func (r *Compaction) addTombstones(d *Dataset) {
 	d.addTombstones(r.Tombstones, times[0], deleted)
 }
 
-// dropTombstones turns those that drop picks into garbage, and reports whether there were any.
-func (c *Catalog) dropTombstones(d *Dataset, drop func(*Tombstone) bool) bool {
+// dropTombstones turns those that drop picks into garbage.
+func (c *Catalog) dropTombstones(d *Dataset, drop func(*Tombstone) bool) {
 	c.postponeErasure(d)
-	before := len(d.Tombstones())
 	d.setTombstones(without(d.Tombstones(), func(t *Tombstone) bool {
 		isDropped := drop(t)
 		if isDropped && !t.Blob.IsUnstored() {
@@ -98,24 +98,36 @@ func (c *Catalog) dropTombstones(d *Dataset, drop func(*Tombstone) bool) bool {
 		}
 		return isDropped
 	}))
-	return len(d.Tombstones()) < before
 }
 
 func (c *Catalog) dropAllTombstones(d *Dataset) {
 	c.dropTombstones(d, func(*Tombstone) bool { return true })
 }
 
-// dropOldTombstones must follow every rise of the floor, for the sake of postponeErasure.
-func (c *Catalog) dropOldTombstones() {
-	for _, id := range c.datasetsWith(func(d *Dataset) bool { return len(d.Tombstones()) > 0 }) {
-		d := c.datasets[id]
-		if c.dropTombstones(d, func(t *Tombstone) bool { return t.Deleted < c.Time.Add(-c.KeyWindow) }) {
-			c.commit(id, d)
-		}
+// EndTombstones drops the tombstones of what was deleted before a time, which is an AskForgotten.Horizon. It needs cluster version 4.
+//
+// Outcomes: Applied, Stale.
+type EndTombstones struct {
+	Dataset DatasetID
+	Before  logtypes.Time
+}
+
+func (r *EndTombstones) apply(c *Catalog) Verdict {
+	d, hasEnded := c.lookup(r.Dataset), func(t *Tombstone) bool { return t.Deleted < r.Before }
+	if !slices.ContainsFunc(d.Tombstones(), hasEnded) {
+		return void(Stale)
 	}
+	c.dropTombstones(d, hasEnded)
+	return c.commit(r.Dataset, d)
+}
+
+func (r *EndTombstones) code(c *codec.Codec) {
+	r.Dataset.code(c)
+	codec.Signed(c, &r.Before)
 }
 
 // postponeErasure keeps the deletes whose rows may be in a whole tombstone above the floor, so that none counts as erased.
+// It must follow every rise of the floor.
 func (c *Catalog) postponeErasure(d *Dataset) {
 	oldest := slices.IndexFunc(d.Tombstones(), (*Tombstone).IsWhole)
 	if oldest < 0 {

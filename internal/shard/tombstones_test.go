@@ -62,6 +62,10 @@ func TestStoredHistoryOfTombstones(t *testing.T) {
 
 	h.now = h.now.Add(window)
 	h.add(home, Applied, &Release{Grace: time.Minute})
-	wantTombstones()
 	fixture.Lines(t, "tombstones.history", h.lines)
+
+	h.add(home, Stale, &EndTombstones{id, start})
+	h.add(home, Applied, &EndTombstones{id, h.now})
+	wantTombstones()
+	fixture.Lines(t, "ended-tombstones.history", h.lines)
 }

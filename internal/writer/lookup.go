@@ -40,6 +40,8 @@ type storedBlock struct {
 	in       *shard.Dataset
 	shard    logtypes.Shard
 	position logtypes.Position
+	// horizon is the time before which the key windows of the shard's deletes have ended.
+	horizon logtypes.Time
 	// tombstone is nil for a live block. Otherwise Block has only its Upload, and all rows are of deleted events.
 	tombstone *shard.Tombstone
 }
@@ -101,18 +103,18 @@ func (c *Client) listBlocks(ctx context.Context, id shard.DatasetID, home shard.
 		if err != nil {
 			return err
 		}
-		now, tombstones := c.LogTime(), q.Found.Tombstones()
+		tombstones := q.Found.Tombstones()
 		isReplaced := q.Found.Settings.Generation < home.Generation // and the shard has yet to hear
 		for _, b := range slices.Backward(q.Found.Blocks) {
 			if !isReplaced {
-				lists[i] = append(lists[i], storedBlock{b, &q.Found, at, position, nil})
+				lists[i] = append(lists[i], storedBlock{b, &q.Found, at, position, q.Horizon, nil})
 			} else if b.HasIDs {
-				tombstones = append(tombstones, b.AsTombstone(position, now))
+				tombstones = append(tombstones, b.AsTombstone(position, q.Horizon))
 			}
 		}
 		for _, t := range tombstones {
-			if t.Deleted >= now.Add(-c.KeyWindow) {
-				lists[i] = append(lists[i], storedBlock{&shard.Block{Upload: t.Upload}, &q.Found, at, position, t})
+			if t.Deleted >= q.Horizon {
+				lists[i] = append(lists[i], storedBlock{&shard.Block{Upload: t.Upload}, &q.Found, at, position, q.Horizon, t})
 			}
 		}
 		return nil
@@ -219,10 +221,9 @@ func (c *Client) eachPicked(ctx context.Context, tenant shard.TenantID, b *openB
 // presencesIn applies a stored block's deletes and expiry to the rows that were picked from it.
 func (c *Client) presencesIn(ctx context.Context, picked *block.Block, from storedBlock) ([]presence, error) {
 	var recent, old screen
-	windowStart := c.LogTime().Add(-c.KeyWindow)
 	for _, d := range from.in.DeletesFor(from.Block) {
 		deletes := &recent
-		if d.Time < windowStart {
+		if d.Time < from.horizon {
 			deletes = &old
 		}
 		if d.Spares(from.Block) {

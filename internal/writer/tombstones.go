@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -18,6 +19,13 @@ import (
 
 // TombstoneMarks is the most that one stripped tombstone has. A lookup that finds a mark there reads them all.
 const TombstoneMarks = 1 << 16
+
+// Horizon returns the time before which the key windows of a dataset's deletes have ended in a shard. window is the shard's.
+func (c *Client) Horizon(ctx context.Context, id shard.DatasetID, s logtypes.Shard, window time.Duration) (logtypes.Time, error) {
+	q := shard.AskForgotten{Dataset: id, KeyWindow: window}
+	_, err := shard.Ask(ctx, c.Log, s, &q)
+	return q.Horizon, err
+}
 
 // PutTombstones stores marks in blocks that have nothing else, for a record that is about to be appended.
 func (c *Client) PutTombstones(ctx context.Context, id shard.DatasetID, s logtypes.Shard, marks []block.Mark) (uploads []shard.Upload, _ error) {

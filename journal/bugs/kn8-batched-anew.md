@@ -6,7 +6,7 @@
 - Test: `TestADocumentCountsOnceAfterMoreIDsThanThereIsRoomFor`, `TestAResendOfMoreIDsThanThereIsRoomForCountsOnce`, `TestAPausedBlockIsNotAddedAfterItsClaimWasForgotten`, `TestAnErasedDocumentStaysDeletedAfterMoreIDsThanThereIsRoomFor` in internal/gateway/elastic, and `TestADeletedEventStaysDeletedAfterItsClaimAndItsRowAreGone` in test/simulation. For tombstones, `TestADocumentOfADeletedBlockStaysDeletedAfterMoreIDsThanThereIsRoomFor` and the others in internal/gateway/elastic/erased_test.go, `TestOnlyTheMarksOfADeletedBlockOutlastItsErasure` in internal/retention, and `TestNoNumberOfErasedEventsComesBack` in test/simulation
 - Cost: a block with ids takes one more append, and gets 503 while the dataset's home shard is down. Ids take up to an eighth of a log node's memory, and 16 bytes each in the home's log and state, which so reaches [TJ1](tj1-a-large-state-stops-a-full-log-from-freeing.md)'s size sooner
 - Upgrade: After `upgrade finalize`, a `_bulk` document or a span with the id and the contents of one that was saved within the key window is not saved again, unless the dataset was dropped since. Send a new `Idempotency-Key` to have it saved.
-- Format: the records `Claim` (87) and `Abandon` (88), the questions 227 and 228, the clash `Claimed`, sections 237 and 238 of a key table, and the call `ingest.forward-identified.1`. From cluster version 4, sections 51 and 52 and the record `StripTombstones` (102)
+- Format: the records `Claim` (87) and `Abandon` (88), the questions 227 and 228, the clash `Claimed`, sections 237 and 238 of a key table, and the call `ingest.forward-identified.1`. From cluster version 4, sections 51 to 53 and the records `StripTombstones` (102) and `EndTombstones` (103)
 
 **The fix** is [marks in the blocks](../marks.md), for events that were saved at cluster version 4. An id that has lost its room is looked for in the blocks, and claims are no longer thinned. So a new event beside old ones is saved.
 

@@ -186,3 +186,13 @@ func TestMarksThatCannotBeKeptRefuseOnlyTheirTimesForAKeyWindow(t *testing.T) {
 		})
 	}
 }
+
+// KN8. A shipper can't resend during an outage, so that is no part of the key window.
+func TestADeletedDocumentStaysDeletedThroughAnOutage(t *testing.T) {
+	withForgottenDocuments(t, func(f *fleet, node *ledger) {
+		f.deleteWhere(node, "id = 1")
+		f.deleteWhere(node, "time >= '1999-01-01T00:00:08Z'")
+		time.Sleep(3 * time.Hour)
+		f.wantDoubted(node, timedDocuments(1, 9, 100), 1, 9)
+	})
+}
