@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/version"
+	"github.com/lanternwatch/shardlog/internal/disk"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/core"
 	"github.com/lanternwatch/shardlog/internal/log/wal"
@@ -83,9 +84,8 @@ func TestTheLogOverflowsOnlyOnceEarlierReleasesRefuseItsFolder(t *testing.T) {
 	l.appendOnce(1, nil)
 }
 
-// A sparse copy of the folder has holes for the free pages, so the size of the file does not show that it has its room.
-func TestASparseCopyOfTheReserveTakesItsRoomAgain(t *testing.T) {
-	t.Parallel()
+// sparseCopy returns a node's folder with holes for the free pages of its reserve, whose size so does not show that it has its room.
+func sparseCopy(t *testing.T) (_ *disk.Fake, reserveBytes int64) {
 	copied := newLone(t, false, newTriagedChain).dir.Clone()
 	f, err := copied.Open(wal.ReserveName)
 	if err != nil {
@@ -95,7 +95,28 @@ func TestASparseCopyOfTheReserveTakesItsRoomAgain(t *testing.T) {
 	if err := errors.Join(err, f.Punch(0, size), f.Close()); err != nil {
 		t.Fatal(err)
 	}
+	return copied, size
+}
+
+func TestASparseCopyOfTheReserveTakesItsRoomAgain(t *testing.T) {
+	t.Parallel()
+	copied, size := sparseCopy(t)
 	l := startLone(t, copied, Config{}, newTriagedChain)
+	if used := l.dir.Used(); used < size {
+		t.Fatalf("the folder takes %d bytes, though the node counts on a reserve of %d", used, size)
+	}
+	l.loseAllRoom()
+	l.remove()
+}
+
+// RSV1.
+func TestASparseCopyThatStartedOnAFullDiskTakesItsRoomLater(t *testing.T) {
+	t.Parallel()
+	copied, size := sparseCopy(t)
+	copied.SetCapacity(copied.Used() + size/4)
+	l := startLone(t, copied, Config{}, newTriagedChain)
+	l.dir.SetCapacity(l.dir.Used() + 4*size + reserveLeaves)
+	l.measureFreeSpace()
 	if used := l.dir.Used(); used < size {
 		t.Fatalf("the folder takes %d bytes, though the node counts on a reserve of %d", used, size)
 	}

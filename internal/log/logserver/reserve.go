@@ -39,6 +39,8 @@ type reserve struct {
 	overflows   atomic.Bool  // whether file is the one that the log overflows into
 	file        disk.File    // nil until it could be created
 	bytes       atomic.Int64 // the file's size, changed under mu
+	// hasHoles is set while the file may lack the room of its free pages, as a sparse copy of the folder does.
+	hasHoles bool
 
 	// wanted and inFlight are the node's last word. arriving is the room for frames that it is yet to be given.
 	wanted, inFlight, arriving atomic.Int64
@@ -82,7 +84,7 @@ func (r *reserve) startOverflowing(free int64) error {
 			return errors.Join(err, f.Truncate(size))
 		}
 	} else {
-		_ = f.Reserve(size) // A copy of the folder may have holes for its free pages. Without room, the node starts all the same.
+		r.hasHoles = size > 0 && f.Reserve(size) != nil // Without room, the node starts all the same.
 	}
 	if r.file != nil {
 		r.file.Close()
@@ -173,6 +175,9 @@ func (r *reserve) adjust(wanted int64) (free, held int64, err error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	_ = r.startOverflowing(space.Free) // the next reading tries again
+	if r.hasHoles && space.Free >= r.bytes.Load()+reserveLeaves {
+		r.hasHoles = r.file.Reserve(r.bytes.Load()) != nil
+	}
 	before, to := r.bytes.Load(), r.needed()
 	if cushioned := wanted + min(cushionBatches*r.largestBatch.Load(), maxCushion); space.Free+before-cushioned >= cushionLeaves {
 		to = max(to, cushioned)
