@@ -13,6 +13,8 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
+	"github.com/lanternwatch/shardlog/internal/blob"
+	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
 	"github.com/lanternwatch/shardlog/internal/clock/clocktest"
 	"github.com/lanternwatch/shardlog/internal/dataset"
 	"github.com/lanternwatch/shardlog/internal/event"
@@ -361,10 +363,17 @@ func TestAnEventThatWasDeletedLongAgoIsSavedAnewBesideARecentDelete(t *testing.T
 			}
 		}
 		r.ship(d, shipment{[]int{5, 10, 15, 20, 25, 30, 35, 40}, true})
+		r.blobs.SetHook(func(_ context.Context, op blobtest.Op, _ string) error {
+			if op == blobtest.Get { // so that nothing is erased yet
+				return blob.ErrUnavailable
+			}
+			return nil
+		})
 		remove("id = 5")
 		time.Sleep(70 * time.Minute)
 		remove("id < 35")
-		time.Sleep(2 * time.Minute)
+		r.blobs.SetHook(nil)
+		time.Sleep(10 * time.Minute)
 		r.ship(d, shipment{[]int{5, 10}, true})
 		if told := r.totals.counts["told of a delete"]; told != 1 {
 			t.Errorf("%v resent events were told of a delete, want 1", told)
