@@ -36,10 +36,14 @@ var (
 	live          = flag.Duration("live", time.Minute, "is then measured, with samples sent as they are scraped")
 	longestWindow = flag.Duration("window", time.Hour, "of the queries")
 	queryTime     = flag.Duration("query-time", 2*time.Second, "for which each query is repeated")
+	refreshes     = flag.Int("refreshes", 4, "of the whole dashboard, one for each scrape")
+	only          = flag.String("only", "", "a part of the names of the queries to ask")
 	queues        = flag.Int("queues", 8, "requests under way, as the shards of a Prometheus's remote write")
 	batch         = flag.Int("batch", 2000, "samples in a request")
 	seed          = flag.Uint64("seed", rand.Uint64N(1e6), "of the names and values; new in each run")
 )
+
+const idleTime = 3 * time.Second
 
 func main() {
 	flag.Parse()
@@ -85,6 +89,8 @@ func measure(ctx context.Context, system string, expected []answer) (_ []answer,
 	if err := cluster.PinSelf(*genCores); err != nil {
 		return nil, err
 	}
+	idle, _ := r.costOf("", func() error { cluster.Sleep(ctx.Done(), time.Now().Add(idleTime)); return nil })
+	fmt.Printf("  idle     %.3f cores, which the next two lines include\n", idle)
 	rounds := int(*history / scrapeEvery)
 	if _, err := r.costOf("history", func() error { return r.fill(ctx, rounds) }); err != nil {
 		return nil, err
@@ -108,7 +114,9 @@ func (r *run) costOf(what string, work func() error) (float64, error) {
 		roles = append(roles, fmt.Sprintf("%s %.2f", role, (after[role]-before[role])/samples*1e6))
 	}
 	used := sum(after) - sum(before)
-	fmt.Printf("  %-8s %.2f µs a sample at %.0f a second (%s)\n", what, used/samples*1e6, samples/took, strings.Join(roles, ", "))
+	if samples > 0 {
+		fmt.Printf("  %-8s %.2f µs a sample at %.0f a second (%s)\n", what, used/samples*1e6, samples/took, strings.Join(roles, ", "))
+	}
 	return used / took, err
 }
 
@@ -125,6 +133,11 @@ func (r *run) fill(ctx context.Context, rounds int) error {
 		if err := r.send(ctx, round, round+1, func(int64) {}); err != nil {
 			return err
 		}
+	}
+	// The merges that the history calls for are part of its cost.
+	const quietCores = 0.1
+	for before := -1.0; r.cpu()["compactor"]-before > quietCores && ctx.Err() == nil; time.Sleep(time.Second) {
+		before = r.cpu()["compactor"]
 	}
 	return nil
 }
@@ -178,12 +191,25 @@ func (r *run) whileLive(ctx context.Context, round int, expected []answer) (answ
 		}
 		stop()
 	}()
-	const settling = 15 * time.Second // for the work that the history has left
-	cluster.Sleep(ctx.Done(), time.Now().Add(settling))
 	busyCores, _ := r.costOf("live", func() error { cluster.Sleep(ctx.Done(), time.Now().Add(*live)); return nil })
 
-	fmt.Printf("  %-18s %9s %9s %9s %11s\n", "query", "CPU", "first ms", "then ms", "differs by")
+	refreshed := make([]float64, len(panels))
+	if r.pids["query"] != nil {
+		refreshed, err = r.refresh(ctx, behind)
+	} else { // Its queries gain nothing by this, and the collector's bursts would swamp their CPU.
+		stop()
+		<-ended
+		busyCores = 0
+	}
+	if err != nil {
+		return nil, err
+	}
+	fmt.Printf("  %-18s %9s %9s %9s %9s %11s\n", "query", "CPU", "first ms", "then ms", "refresh", "differs by")
 	for i, p := range panels {
+		if !strings.Contains(p.name, *only) {
+			answers = append(answers, nil)
+			continue
+		}
 		cpu, first, then, err := r.repeat(ctx, p, behind, busyCores)
 		if err != nil {
 			return nil, err
@@ -197,15 +223,35 @@ func (r *run) whileLive(ctx context.Context, round int, expected []answer) (answ
 		if expected != nil && a != nil {
 			differs = fmt.Sprintf("%.0e", a.difference(expected[i]))
 		}
-		fmt.Printf("  %-18s %9.2f %9.2f %9.2f %11s\n", p.name, cpu, first, then, differs)
+		fmt.Printf("  %-18s %9.2f %9.2f %9.2f %9.2f %11s\n", p.name, cpu, first, then, refreshed[i], differs)
 	}
 	return answers, nil
 }
 
-// repeat returns milliseconds: of CPU for each showing after the first, less what the samples cost meanwhile, and of waiting.
+// refresh shows all panels in turn at each refresh, as an open dashboard does, and returns each one's mean wait after the first showing.
+func (r *run) refresh(ctx context.Context, behind time.Duration) ([]float64, error) {
+	waits, before, began := make([]float64, len(panels)), 0.0, time.Now()
+	for showing := range *refreshes + 1 {
+		cluster.Sleep(ctx.Done(), began.Add(time.Duration(showing)*scrapeEvery))
+		for i, p := range panels {
+			asked := time.Now()
+			if _, err := p.ask(ctx, r.server, asked.Add(-behind).Truncate(stepOf()).UnixMilli(), ""); err != nil {
+				return nil, err
+			}
+			waits[i] += float64(min(showing, 1)) * time.Since(asked).Seconds() * 1000 / float64(*refreshes)
+		}
+		if showing == 0 {
+			before = r.cpu()["query"]
+		}
+	}
+	fmt.Printf("  the query nodes use %.0f ms for each refresh of all panels, with all else that they do\n", (r.cpu()["query"]-before)*1000/float64(*refreshes))
+	return waits, nil
+}
+
+// repeat evaluates every step each time. It returns milliseconds: of CPU for each showing after the first, less what the samples cost meanwhile, and of waiting.
 func (r *run) repeat(ctx context.Context, p panel, behind time.Duration, busyCores float64) (cpu, first, then float64, err error) {
 	const fewest = 3
-	show := func() { _, err = p.ask(ctx, r.server, time.Now().Add(-behind).UnixMilli()) }
+	show := func() { _, err = p.ask(ctx, r.server, time.Now().Add(-behind).UnixMilli(), "no-store") }
 	began := time.Now()
 	show()
 	first, began = time.Since(began).Seconds()*1000, time.Now()

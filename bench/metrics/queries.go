@@ -30,21 +30,25 @@ var panels = []panel{
 	{name: "metric names", path: "label/__name__/values?"},
 }
 
-// ask shows the window that ends at a time, in milliseconds.
-func (p panel) ask(ctx context.Context, s *server, end int64) ([]byte, error) {
+func stepOf() time.Duration {
 	const mostSteps = 240
+	return max(min(*history, *longestWindow)/mostSteps, scrapeEvery)
+}
+
+// ask shows the window that ends at a time, in milliseconds.
+func (p panel) ask(ctx context.Context, s *server, end int64, cacheControl string) ([]byte, error) {
 	window := min(*history, *longestWindow)
 	seconds := func(millis int64) string { return strconv.FormatFloat(float64(millis)/1000, 'f', 3, 64) }
 	params := url.Values{"start": {seconds(end - window.Milliseconds())}, "end": {seconds(end)}}
 	path := p.path
 	if p.isRange {
 		path = "query_range?"
-		params.Set("step", seconds(max(window/mostSteps, scrapeEvery).Milliseconds()))
+		params.Set("step", seconds(stepOf().Milliseconds()))
 	} else if path == "" {
 		path, params = "query?", url.Values{"time": {seconds(end)}}
 	}
 	params.Set("query", p.query)
-	reply, _, err := s.call(ctx, http.MethodGet, s.queryURL+"/api/v1/"+path+"&"+params.Encode(), nil)
+	reply, _, err := s.call(ctx, http.MethodGet, s.queryURL+"/api/v1/"+path+"&"+params.Encode(), nil, "Cache-Control", cacheControl)
 	return reply, err
 }
 
@@ -53,7 +57,7 @@ type answer map[string]float64
 
 // answerAt leaves the time out of its keys, so that runs which began at other times can be compared.
 func (p panel) answerAt(ctx context.Context, s *server, end int64) (answer, error) {
-	text, err := p.ask(ctx, s, end)
+	text, err := p.ask(ctx, s, end, "")
 	if err != nil || p.path != "" { // Prometheus lists the labels of other times too.
 		return nil, err
 	}

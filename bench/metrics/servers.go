@@ -80,8 +80,9 @@ func startShardlog(ctx context.Context, dir string, flags []string) (*server, er
 		s.pids[n.Role] = append(s.pids[n.Role], n.PID)
 	}
 	s.storedBytes = func(ctx context.Context) (int64, error) {
-		var described struct{ Bytes int64 }
+		var described struct{ Bytes, Blocks int64 }
 		err := api.JSON(ctx, http.MethodGet, "/v1/datasets/metrics", s.token, nil, &described)
+		fmt.Printf("  %d blocks\n", described.Blocks)
 		return described.Bytes, err
 	}
 	s.token, err = api.NewTenant(ctx, "bench")

@@ -129,7 +129,7 @@ func NewHandler(cfg Config, log *slog.Logger, metrics *prometheus.Registry) http
 	if cfg.Reads != nil {
 		web.Route(s.mux)
 		s.routeReads()
-		s.routePromQL()
+		s.routePromQL(metrics)
 		s.routeAlertReads()
 		s.routeAdminReads()
 		s.routePeopleReads()

@@ -3,6 +3,9 @@ package api
 import (
 	"net/http"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
 	"github.com/lanternwatch/shardlog/internal/base/access"
 	"github.com/lanternwatch/shardlog/internal/control"
 	"github.com/lanternwatch/shardlog/internal/gateway/prom"
@@ -14,8 +17,13 @@ func (s *server) routeRemoteWrite() {
 	})
 }
 
-func (s *server) routePromQL() {
+func (s *server) routePromQL(metrics prometheus.Registerer) {
+	const stepsShare = 50
 	engine := prom.NewEngine(s.Reads)
+	engine.KeepSteps(int(s.MemoryBytes / stepsShare))
+	promauto.With(metrics).NewCounterFunc(prometheus.CounterOpts{
+		Name: "shardlog_query_reused_steps_total", Help: "Steps of PromQL range queries that were taken from an earlier answer.",
+	}, func() float64 { return float64(engine.ReusedSteps()) })
 	for path, call := range prom.Calls {
 		for _, method := range []string{http.MethodGet, http.MethodPost} {
 			s.handleWith(method+" "+path, func(r *http.Request) (any, error) {

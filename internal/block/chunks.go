@@ -14,9 +14,9 @@ import (
 const (
 	// frameSteps differences share a width. An outlier, such as a counter's reset, widens only those.
 	frameSteps = 32
-	// evenSteps is set beside the shift if all the differences are the same.
+	// evenSteps takes the place of the shift if all the differences are the same.
 	evenSteps = 0x80
-	// sparseFrame is set beside the width if a bitmap says which differences are not zero.
+	// sparseFrame is set beside the width if a bitmap says which differences are not the usual one.
 	sparseFrame = 0x80
 
 	// A chunk of values begins with its scale, or rawChunk, and perhaps hasSpecials.
@@ -29,31 +29,50 @@ func appendSteps(dst []byte, vals []int64) []byte {
 	if len(vals) < 2 {
 		return dst
 	}
-	first := vals[1] - vals[0]
-	var all, uneven int64
+	usual := usualStep(vals)
+	var all int64
 	for i, v := range vals[1:] {
-		all, uneven = all|(v-vals[i]), uneven|(v-vals[i]^first)
+		all |= v - vals[i] - usual
 	}
-	shift := uint(bits.TrailingZeros64(uint64(all))) & 63
-	if uneven == 0 {
-		return binary.AppendVarint(append(dst, byte(shift)|evenSteps), first>>shift)
+	if all == 0 {
+		return binary.AppendVarint(append(dst, evenSteps), usual)
 	}
-	dst = append(dst, byte(shift))
+	shift := uint(bits.TrailingZeros64(uint64(all)))
+	dst = binary.AppendVarint(append(dst, byte(shift)), usual)
 	for before := int64(0); len(vals) > 1; {
 		n := min(len(vals)-1, frameSteps)
-		dst, before = appendFrame(dst, vals[:n+1], shift, before)
+		dst, before = appendFrame(dst, vals[:n+1], usual, shift, before)
 		vals = vals[n:]
 	}
 	return dst
 }
 
+// usualStep returns the difference that most are, if there is one, as a scrape's interval is. It goes by Boyer and Moore's vote.
+func usualStep(vals []int64) (usual int64) {
+	const voters = 64
+	lead := 0
+	for i, v := range vals[1:min(len(vals), voters)] {
+		if lead == 0 {
+			usual = v - vals[i]
+		}
+		if v-vals[i] == usual {
+			lead += 2
+		}
+		lead--
+	}
+	if lead <= 1 && len(vals) > 2 {
+		return 0
+	}
+	return usual
+}
+
 // appendFrame takes the least difference of the frame before, and returns that of this one.
-func appendFrame(dst []byte, vals []int64, shift uint, before int64) (_ []byte, least int64) {
+func appendFrame(dst []byte, vals []int64, usual int64, shift uint, before int64) (_ []byte, least int64) {
 	var all, others [frameSteps]int64
 	var changed uint32
 	steps, count := all[:len(vals)-1], 0
 	for i := range steps {
-		step := (vals[i+1] - vals[i]) >> shift
+		step := (vals[i+1] - vals[i] - usual) >> shift
 		steps[i], others[count%frameSteps] = step, step
 		if step != 0 {
 			changed, count = changed|1<<i, count+1
@@ -88,12 +107,11 @@ func (c *cursor) readSteps(vals []int64) {
 	if len(vals) < 2 {
 		return
 	}
-	head, sum, rest := c.byte(), vals[0], vals[1:]
+	head, usual, sum, rest := c.byte(), c.varint(), vals[0], vals[1:]
 	shift := uint(head & 63)
-	if head&evenSteps != 0 {
-		step := c.varint() << shift
+	if head == evenSteps {
 		for i := range rest {
-			sum += step
+			sum += usual
 			rest[i] = sum
 		}
 		return
@@ -123,14 +141,14 @@ func (c *cursor) readSteps(vals []int64) {
 		}
 		if mark&sparseFrame == 0 {
 			for i := range frame {
-				sum += (int64(packed[i%frameSteps]) + least) << shift
+				sum += usual + (int64(packed[i%frameSteps])+least)<<shift
 				frame[i] = sum
 			}
 			continue
 		}
 		for i, next := 0, uint32(0); i < len(frame); i++ {
 			bit := changed >> (i % frameSteps) & 1
-			sum += (int64(packed[next%frameSteps]) + least) << shift & -int64(bit)
+			sum += usual + (int64(packed[next%frameSteps])+least)<<shift&-int64(bit)
 			frame[i], next = sum, next+bit
 		}
 	}
@@ -299,8 +317,8 @@ func (k *Chunk) CountBetween(least, greatest int64, scratch *[]int64) (int, erro
 	step := int64(1)
 	if k.Count > 1 {
 		step = 0
-		if head := c.byte(); head&evenSteps != 0 {
-			step = c.varint() << (head & 63)
+		if c.byte() == evenSteps {
+			step = c.varint()
 		}
 	}
 	if step > 0 && step <= MaxMillis && !c.failed() { // as most scrapes are

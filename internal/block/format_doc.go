@@ -114,8 +114,8 @@ package block
 //	time chunk  = uv the first code, steps
 //	float chunk = scale + 0x80 if there are specials, [(uv rows since the last, special)..., 0], sv the first n, steps
 //	steps       = nothing                         if the series has one row
-//	            | shift + 0x80, sv step           if all differences are step × 2^shift
-//	            | shift, a frame for each 32 differences, which are divided by 2^shift
+//	            | 0x80, sv usual                  if all differences are that
+//	            | shift, sv usual, a frame for each 32 differences, which are less the usual and then divided by 2^shift
 //	frame       = width, sv least - the last frame's, bits                 each difference less the least
 //	            | width + 0x80, bitmap, sv least - the last frame's, bits  the same for those that are not zero
 //

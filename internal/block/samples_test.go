@@ -61,15 +61,16 @@ func randomSampleBlock(t testing.TB, r *rand.Rand, into sampleSet) *Block {
 				labels[name] = strings.Repeat("é", r.IntN(2)*20) + fmt.Sprint(r.IntN(1+len(name)%3))
 			}
 		}
-		raw := []RawLabel{{[]byte("empty"), nil}}
-		for _, name := range slices.Sorted(maps.Keys(labels)) {
-			raw = append(raw, RawLabel{[]byte(name), []byte(labels[name])})
+		names := append(slices.Sorted(maps.Keys(labels)), "empty")
+		r.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
+		b.Begin()
+		for _, name := range names {
+			if err := b.Label([]byte(name), []byte(labels[name]), nil); err != nil {
+				t.Fatal(err)
+			}
 		}
-		r.Shuffle(len(raw), func(i, j int) { raw[i], raw[j] = raw[j], raw[i] })
 		samples := randomSamples(r)
-		if err := b.Add(raw, samples); err != nil {
-			t.Fatal(err)
-		}
+		b.Add(samples)
 		for i, time := range samples.Times {
 			into.add(labels, time, samples.Values[i])
 		}
@@ -128,7 +129,7 @@ func readAsSeries(b *Block, into sampleSet) error {
 	for i := 0; err == nil && i < b.Series; i++ {
 		labels := map[string]string{}
 		for _, c := range table.Labels {
-			if runs := c.RunsFrom(uint32(i)); len(runs) > 0 && int(runs[0].From) <= i {
+			if runs := RunsFrom(c.Runs, uint32(i)); len(runs) > 0 && int(runs[0].From) <= i {
 				labels[c.Name] = c.Values.At(int(runs[0].Code))
 			}
 		}
@@ -274,9 +275,11 @@ func TestSteadySeriesTakeFewBytes(t *testing.T) {
 			s.Append(1.8e12+int64(series+15000*i), float64(count)/100)
 		}
 		s.Values[399] = specialValues[stale]
-		if err := b.Add([]RawLabel{{[]byte("pod"), fmt.Append(nil, series)}}, s); err != nil {
+		b.Begin()
+		if err := b.Label([]byte("pod"), fmt.Append(nil, series), nil); err != nil {
 			t.Fatal(err)
 		}
+		b.Add(s)
 	}
 	if data, err := b.Encode(Small); err != nil || len(data) > b.Rows()*5/4 {
 		t.Errorf("%d bytes for %d samples of a byte's information each: %v", len(data), b.Rows(), err)

@@ -9,10 +9,10 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/intern"
 )
 
-// RawLabel is a label as a request has it.
-type RawLabel struct{ Name, Value []byte }
-
 // SeriesBuilder gathers samples for a block. The zero value is empty.
+//
+// A series is added by Begin, then its labels in any order, and then Add. One target's series come together, so
+// most labels repeat those of the series before. Repeat knows them by their bytes in the request, which so need no decoding.
 type SeriesBuilder struct {
 	samples Samples
 	starts  []uint32
@@ -20,28 +20,25 @@ type SeriesBuilder struct {
 	names intern.Table
 	// labels[i] has name i. Those past the last name are empty and wait for reuse.
 	labels []*labelBuilder
-	// first stands before the first label of a series.
-	first labelBuilder
-	// adding has a place for each label of the series that is being added, and calls counts such series.
-	adding []pendingLabel
-	calls  int
-	bytes  int
+	// begun counts the calls to Begin. pending has the labels since the last, of which latest is the last or else first.
+	begun   int
+	pending []uint32
+	latest  *labelBuilder
+	first   labelBuilder
+	bytes   int
 }
 
 type labelBuilder struct {
-	name    string
-	entries intern.Table
-	runs    []Run
-	// last is the value of the last run. One target's series come together, so most labels repeat it.
-	last []byte
-	// next is the label that last followed this one, and seen is the last call that gave it.
+	// value is the last that was given, and spelling its bytes in the request. Both are the request's memory.
+	value, spelling []byte
+	// next is the label that last followed this one, and seen is when it was last given.
 	next *labelBuilder
 	seen int
-}
-
-type pendingLabel struct {
-	*labelBuilder
-	repeats bool
+	// code is the value's number in entries, or unnumbered.
+	code, number uint32
+	runs         []Run
+	name         string
+	entries      intern.Table
 }
 
 // Rows counts the samples so far.
@@ -53,71 +50,81 @@ func (b *SeriesBuilder) Labels() int { return b.names.Len() }
 // Bytes is about the memory that the samples so far take, and that Encode will take for them.
 func (b *SeriesBuilder) Bytes() int { return b.bytes }
 
-// Add takes at least one sample of a series, in any order, with times from zero to MaxMillis. A series may come again.
-// A label with an empty value is as none. After an error, which says what is wrong with the labels, nothing of the series is kept.
-func (b *SeriesBuilder) Add(labels []RawLabel, samples Samples) error {
-	const bytesPerSeries, bytesPerSample, bytesPerRun = 32, 48, 48
-	if err := b.check(labels); err != nil {
-		return err
+// EndRequest lets go of the memory that labels were given in.
+func (b *SeriesBuilder) EndRequest() {
+	for _, l := range b.labels[:b.Labels()] {
+		l.value, l.spelling = nil, nil
 	}
+}
+
+// Begin starts a series. Nothing is kept of the labels before, unless Add has taken them.
+func (b *SeriesBuilder) Begin() { b.begun, b.pending, b.latest = b.begun+1, b.pending[:0], &b.first }
+
+// Pending counts the series' labels so far.
+func (b *SeriesBuilder) Pending() int { return len(b.pending) }
+
+// Repeat takes labels for as long as data begins with the spelling of the one that is expected next, and returns the rest.
+func (b *SeriesBuilder) Repeat(data []byte) []byte {
+	latest, pending := b.latest, b.pending
+	for l := latest.next; l != nil && l.seen != b.begun && len(l.spelling) > 0 && bytes.HasPrefix(data, l.spelling); l = l.next {
+		l.seen, latest, pending, data = b.begun, l, append(pending, l.number), data[len(l.spelling):]
+	}
+	b.latest, b.pending = latest, pending
+	return data
+}
+
+// Label takes one, or says what is wrong with it. An empty value is as no label. Wherever spelling comes in the
+// request in place of a label, it must stand for this one, whatever follows. It may be empty.
+func (b *SeriesBuilder) Label(name, value, spelling []byte) (err error) {
+	if len(value) == 0 {
+		return nil
+	}
+	l := b.latest.next
+	if l == nil || l.name != string(name) {
+		l, err = b.label(name)
+		if err != nil {
+			return err
+		}
+		b.latest.next = l
+	}
+	if l.seen == b.begun {
+		return fmt.Errorf("it has the label %q twice", l.name)
+	}
+	if !bytes.Equal(value, l.value) {
+		if !utf8.Valid(value) {
+			return fmt.Errorf("the value of its label %q is not UTF-8", l.name)
+		}
+		l.value, l.spelling, l.code = value, spelling, unnumbered
+	}
+	l.seen, b.latest, b.pending = b.begun, l, append(b.pending, l.number)
+	return nil
+}
+
+// Add gives the labels since Begin, of which there must be some, at least one sample. The samples may be in any order,
+// with times from zero to MaxMillis. It may be called again for the same labels, and a series may come again.
+func (b *SeriesBuilder) Add(samples Samples) {
+	const bytesPerSeries, bytesPerSample, bytesPerRun = 32, 48, 48
 	series, first := uint32(len(b.starts)), b.Rows()
-	for i, l := range b.adding {
-		if l.labelBuilder == nil {
-			continue
-		}
-		last := len(l.runs) - 1
-		if l.repeats && l.runs[last].To == series {
-			l.runs[last].To++
-			continue
-		}
-		run := Run{From: series, To: series + 1}
-		if l.repeats {
-			run.Code = l.runs[last].Code
-		} else {
+	for _, number := range b.pending {
+		l := b.labels[number]
+		if l.code == unnumbered {
 			before := len(l.entries.Data)
-			run.Code = l.entries.Intern(labels[i].Value)
-			l.last, b.bytes = l.entries.At(run.Code), b.bytes+4*(len(l.entries.Data)-before)
+			l.code = l.entries.Intern(l.value)
+			b.bytes += 4 * (len(l.entries.Data) - before)
 		}
-		l.runs, b.bytes = append(l.runs, run), b.bytes+bytesPerRun
+		if last := len(l.runs) - 1; last >= 0 && l.runs[last].To == series && l.runs[last].Code == l.code {
+			l.runs[last].To++
+		} else {
+			l.runs, b.bytes = append(l.runs, Run{series, series + 1, l.code}), b.bytes+bytesPerRun
+		}
 	}
 	b.starts, b.bytes = append(b.starts, uint32(first)), b.bytes+bytesPerSeries+bytesPerSample*samples.Len()
 	for i, time := range samples.Times {
 		b.samples.Append(time, samples.Values[i])
 	}
-	b.samples.sortFrom(first)
-	return nil
-}
-
-// check sets adding.
-func (b *SeriesBuilder) check(labels []RawLabel) (err error) {
-	b.adding, b.calls = resize(b.adding, len(labels)), b.calls+1
-	before := &b.first
-	for i, l := range labels {
-		if len(l.Value) == 0 {
-			b.adding[i] = pendingLabel{}
-			continue
-		}
-		label := before.next
-		if label == nil || label.name != string(l.Name) {
-			label, err = b.label(l.Name)
-			if err != nil {
-				return err
-			}
-			before.next = label
-		}
-		if label.seen == b.calls {
-			return fmt.Errorf("it has the label %q twice", label.name)
-		}
-		repeats := bytes.Equal(l.Value, label.last)
-		if !repeats && !utf8.Valid(l.Value) {
-			return fmt.Errorf("the value of its label %q is not UTF-8", label.name)
-		}
-		b.adding[i], label.seen, before = pendingLabel{label, repeats}, b.calls, label
+	if samples.Len() > 1 {
+		b.samples.sortFrom(first)
 	}
-	if before == &b.first {
-		return errors.New("it has no labels")
-	}
-	return nil
 }
 
 func (b *SeriesBuilder) label(name []byte) (*labelBuilder, error) {
@@ -134,7 +141,7 @@ func (b *SeriesBuilder) label(name []byte) (*labelBuilder, error) {
 		if len(name) == 0 || !utf8.Valid(name) {
 			return nil, fmt.Errorf("a label cannot be named %q", name)
 		}
-		label.name, b.bytes = string(name), b.bytes+bytesPerLabel
+		label.name, label.number, b.bytes = string(name), uint32(id), b.bytes+bytesPerLabel
 	}
 	return label, nil
 }
@@ -165,7 +172,7 @@ func (b *SeriesBuilder) Reset() {
 	}
 	b.names.Reset()
 	b.samples.Truncate(0)
-	b.starts, b.first, b.calls, b.bytes = b.starts[:0], labelBuilder{}, 0, 0
+	b.starts, b.first, b.begun, b.bytes = b.starts[:0], labelBuilder{}, 0, 0
 }
 
 // Size is the memory that the builder holds, in bytes, in use or not.

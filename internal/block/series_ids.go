@@ -4,6 +4,8 @@ import (
 	"math"
 
 	"github.com/zeebo/xxh3"
+
+	"github.com/lanternwatch/shardlog/internal/base/prefetch"
 )
 
 // SeriesID identifies a set of labels. It is the sum of their hashes, so a block's dictionaries need hashing only once.
@@ -89,6 +91,23 @@ func (x *SeriesIndex) find(id SeriesID) *indexSlot {
 			return s
 		}
 	}
+}
+
+// Expect is for a loop that looks up ids from first on, and has reached the one at i. It has their slots fetched ahead.
+func (x *SeriesIndex) Expect(ids []SeriesID, i, first int) {
+	if (i-first)%expectedAtOnce == 0 {
+		x.expect(ids[i:min(i+expectedAtOnce, len(ids))])
+	}
+}
+
+const expectedAtOnce = 32
+
+func (x *SeriesIndex) expect(ids []SeriesID) {
+	var slots [expectedAtOnce]uint32
+	for i, id := range ids {
+		slots[i] = uint32(id.low) & uint32(len(x.slots)-1)
+	}
+	prefetch.Each(x.slots, slots[:len(ids)])
 }
 
 // Number returns a series' number, and whether it is new.

@@ -33,6 +33,8 @@ type seriesMerge struct {
 	order        []uint64
 	rows, firsts []uint32
 	cells        []cell
+	// touched is of no use but to have bytes fetched from memory.
+	touched uint32
 }
 
 // cell is one output. It has the series of order up to end.
@@ -87,7 +89,7 @@ func (m *seriesMerge) join() error {
 		total, largest = total+len(in.IDs), max(largest, len(in.IDs))
 	}
 	var index SeriesIndex
-	index.Reserve(max(largest, total/8))
+	index.Reserve(max(largest, total/4))
 	m.numbers = make([]uint32, 0, total)
 	var keys []uint32
 	var visible Samples
@@ -95,6 +97,7 @@ func (m *seriesMerge) join() error {
 		keys = in.AppendKeys(keys[:0])
 		cut := in.Least > in.base || in.Greatest < MaxMillis
 		for i, id := range in.IDs {
+			index.Expect(in.IDs, i, 0)
 			rows := in.Rows(i).Len()
 			if cut || in.HidesAny(i) {
 				visible.Truncate(0)
@@ -204,6 +207,9 @@ func (m *seriesMerge) writeSamples(e *encoder, places []uint32) (repeats int, er
 		for ; place < c.end; place++ {
 			first := samples.Len()
 			for ; next < ends[place]; next++ {
+				if next%touchedAtOnce == 0 {
+					m.touch(origins[next:min(int(next)+touchedAtOnce, len(origins))])
+				}
 				middle := samples.Len()
 				if err := m.inputs[origins[next].input].AppendTo(&samples, int(origins[next].series)); err != nil {
 					return 0, err
@@ -221,6 +227,23 @@ func (m *seriesMerge) writeSamples(e *encoder, places []uint32) (repeats int, er
 		e.putSamples(c.starts, samples, c.keys)
 	}
 	return repeats, nil
+}
+
+const touchedAtOnce = 64
+
+// touch reads a little of some chunks. Those of fresh blocks lie all over, and this way it waits for many at once.
+func (m *seriesMerge) touch(origins []seriesOf) {
+	var times, values [touchedAtOnce]uint32
+	sum := uint32(0)
+	for i, o := range origins {
+		t := m.inputs[o.input].SeriesTable
+		times[i], values[i], sum = t.times.offsets[o.series], t.values.offsets[o.series], sum+t.times.starts[o.series]
+	}
+	for i, o := range origins {
+		t := m.inputs[o.input].SeriesTable
+		sum += uint32(t.times.data[times[i]] + t.values.data[values[i]])
+	}
+	m.touched = sum
 }
 
 // labelSource is a label's column in an input, and the places of that input's series.

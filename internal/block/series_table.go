@@ -16,6 +16,9 @@ type SeriesTable struct {
 	// Labels are in the order of their names.
 	Labels []LabelColumn
 
+	// labelTags has a hash of each label's name. A query visits many small tables that are in no processor's cache, and a search would miss at every step.
+	labelTags     []uint32
+	metrics       metricIndex
 	base          int64
 	times, values chunkList
 }
@@ -27,9 +30,15 @@ type LabelColumn struct {
 	Runs   []Run
 }
 
-// RunsFrom returns the runs that end after a series.
-func (c *LabelColumn) RunsFrom(series uint32) []Run {
-	return c.Runs[sort.Search(len(c.Runs), func(i int) bool { return c.Runs[i].To > series }):]
+// RunsFrom returns those of some ascending runs that end after a series. It is quickest if that is nearly all of them.
+func RunsFrom(runs []Run, series uint32) []Run {
+	for range 2 {
+		if len(runs) == 0 || runs[0].To > series {
+			return runs
+		}
+		runs = runs[1:]
+	}
+	return runs[sort.Search(len(runs), func(i int) bool { return runs[i].To > series }):]
 }
 
 // ReadSeries takes all the bytes of a block of samples.
@@ -67,6 +76,13 @@ func (h *Header) ReadSeries(data []byte) (*SeriesTable, error) {
 	d.data = nil
 	decoders.Put(d)
 	slices.SortFunc(t.Labels, func(a, b LabelColumn) int { return cmp.Compare(a.Name, b.Name) })
+	t.labelTags = make([]uint32, len(t.Labels))
+	for i := range t.Labels {
+		t.labelTags[i] = uint32(xxh3.HashString(t.Labels[i].Name))
+	}
+	if names := t.Label(NameLabel); names != nil {
+		t.metrics = newMetricIndex(names)
+	}
 	if t.values.offsets == nil {
 		return t, t.encodeValues(&Block{h, data})
 	}
@@ -145,10 +161,48 @@ func (t *SeriesTable) encodeValues(b *Block) error {
 
 // Label returns nil if no series has the label.
 func (t *SeriesTable) Label(name string) *LabelColumn {
-	if i, found := sort.Find(len(t.Labels), func(i int) int { return cmp.Compare(name, t.Labels[i].Name) }); found {
-		return &t.Labels[i]
+	wanted := uint32(xxh3.HashString(name))
+	for i, tag := range t.labelTags {
+		if tag == wanted && t.Labels[i].Name == name {
+			return &t.Labels[i]
+		}
 	}
 	return nil
+}
+
+// metricIndex finds the runs of a metric's name, which in a fresh block lie all over.
+type metricIndex struct {
+	// keys and first are by code. next links each run to the next of its code. Both hold a run's number plus one, or zero.
+	keys, first, next []uint32
+}
+
+func newMetricIndex(names *LabelColumn) metricIndex {
+	n := names.Values.Len()
+	all := make([]uint32, 2*n+len(names.Runs))
+	x := metricIndex{all[:n], all[n : 2*n], all[2*n:]}
+	for code := range x.keys {
+		x.keys[code] = KeysOfMetric(names.Values.At(code)).From
+	}
+	for i, r := range slices.Backward(names.Runs) {
+		x.next[i], x.first[r.Code] = x.first[r.Code], uint32(i+1)
+	}
+	return x
+}
+
+// AppendMetric appends the ascending runs of the series that have a name, which is not empty.
+func (t *SeriesTable) AppendMetric(dst []Run, name string) []Run {
+	wanted := KeysOfMetric(name).From
+	for code, key := range t.metrics.keys {
+		if key != wanted {
+			continue
+		}
+		if names := t.Label(NameLabel); names.Values.At(code) == name {
+			for run := t.metrics.first[code]; run != 0; run = t.metrics.next[run-1] {
+				dst = append(dst, names.Runs[run-1])
+			}
+		}
+	}
+	return dst
 }
 
 // Rows returns those of series i.
@@ -167,7 +221,7 @@ func (t *SeriesTable) AppendKeys(dst []uint32) []uint32 {
 	fill(keys, KeysOfMetric("").From)
 	if names := t.Label(NameLabel); names != nil {
 		for _, r := range names.Runs {
-			fill(keys[r.From:r.To], KeysOfMetric(names.Values.At(int(r.Code))).From)
+			fill(keys[r.From:r.To], t.metrics.keys[r.Code])
 		}
 	}
 	for i, id := range t.IDs {
@@ -178,7 +232,7 @@ func (t *SeriesTable) AppendKeys(dst []uint32) []uint32 {
 
 // Size is the memory that the table holds beside the block's bytes.
 func (t *SeriesTable) Size() int {
-	size := 28*len(t.IDs) + 160*cap(t.Labels)
+	size := 28*len(t.IDs) + 164*cap(t.Labels) + 4*cap(t.metrics.keys)
 	for i := range t.Labels {
 		size += t.Labels[i].Values.size() + 12*cap(t.Labels[i].Runs)
 	}

@@ -47,12 +47,15 @@ func (r *SampleReader) Charge(bytes int64) error { return r.job.Memory.Grow(byte
 // MemoryLimit is the most that the query may hold.
 func (r *SampleReader) MemoryLimit() int64 { return r.job.Memory.Limit() }
 
+// rangeOf returns in nanoseconds the times that samples can have in a range of milliseconds.
+func rangeOf(least, greatest int64) sql.Range {
+	return sql.Range{Min: min(max(least, 0), block.MaxMillis+1) * int64(time.Millisecond), Max: min(max(greatest, -1), block.MaxMillis) * int64(time.Millisecond)}
+}
+
+func (r *SampleReader) noteWindow(least int64) { r.earliest = min(r.earliest, rangeOf(least, 0).Min) }
+
 func (r *SampleReader) each(ctx context.Context, s *series.Selector, visit func(context.Context, *scan.SampleBlock) error) error {
-	if s.Greatest < 0 || s.Least > block.MaxMillis {
-		return nil
-	}
-	window := sql.Range{Min: max(s.Least, 0) * int64(time.Millisecond), Max: min(s.Greatest, block.MaxMillis) * int64(time.Millisecond)}
-	parts := scan.SampleParts(r.snapshots, window, s.Keys())
+	parts := scan.SampleParts(r.snapshots, rangeOf(s.Least, s.Greatest), s.Keys())
 	r.stats.BlocksScanned += int64(len(parts))
 	r.slot.Release()
 	if err := r.scanner.EachSampleBlock(ctx, &r.job, parts, visit); err != nil {
@@ -84,7 +87,7 @@ func (r *SampleReader) Select(ctx context.Context, s series.Selector, withSample
 	})
 	r.series, r.stats.RowsScanned = r.series+int64(found.Series()), r.stats.RowsScanned+found.Samples()
 	if withSamples {
-		r.earliest = min(r.earliest, min(max(s.Least, 0), block.MaxMillis)*int64(time.Millisecond))
+		r.noteWindow(s.Least)
 	}
 	return found, err
 }

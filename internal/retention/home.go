@@ -94,6 +94,10 @@ type scaleLimits struct {
 	shrink time.Duration
 }
 
+// samplesPerEvent samples are as much load as one event. Each further partition also gets a part of every
+// series, which then takes longer to grow into one that is stored in few bytes.
+const samplesPerEvent = 20
+
 // scaler picks a width from the home shard's load. Keys spread evenly, so that
 // one shard is a fair sample of them all.
 type scaler struct {
@@ -117,6 +121,9 @@ func (s *scaler) observe(l scaleLimits, d *shard.Dataset, replayed, now logtypes
 		return width
 	}
 	rate := float64(d.RowsIngested-s.rows) / elapsed.Seconds()
+	if d.HasSamples() {
+		rate /= samplesPerEvent
+	}
 	s.rows, s.at, s.peak = d.RowsIngested, replayed, max(s.peak, rate)
 	span := float64(l.layout.Span(width))
 	wasOver := s.over

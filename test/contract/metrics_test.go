@@ -114,6 +114,7 @@ func TestMetrics(t *testing.T) {
 	for name, test := range map[string]func(*testing.T, *harness.Cluster, caller){
 		"once": testASampleCountsOnce, "values": testOddValuesAndLabels, "others": testOtherEventsAreLeftAlone, "refusals": testRefusalsOfSamples,
 		"limits": testLimitsOfPromQL, "listings": testListingsOfSeries, "deletes": testDeletesOfSamplesByValue, "retention": testRetentionOfSamples,
+		"steps": testKeptStepsChangeNoAnswer,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -210,6 +211,14 @@ func testRefusalsOfSamples(t *testing.T, _ *harness.Cluster, me caller) {
 	me.call("POST", "/api/v1/write", "{}", "Content-Type", "application/json").has(http.StatusUnsupportedMediaType, "proto=")
 	me.promQL("sum(", 0).has(http.StatusBadRequest, `"errorType":"bad_data"`)
 	me.promQL(`label_replace(good, "a", "", "b", "(")`, 1).has(http.StatusUnprocessableEntity, `"errorType":"execution"`)
+	for _, costly := range []string{
+		"max_over_time(good[10y:1ms])", "max_over_time(vector(1)[1d:1ms])", "max_over_time(max_over_time(vector(1)[5d:1s])[5d:1s])",
+		strings.Repeat("label_replace(", 8) + "good" + strings.Repeat(`, "__name__", "`+strings.Repeat("$1", 20)+`", "__name__", "(.*)")`, 8),
+	} {
+		me.promQL(costly, 1).has(http.StatusUnprocessableEntity, "query_too_large")
+	}
+	me.promQL(strings.Repeat("m-", 5000)+"m", 1).has(http.StatusBadRequest, "4096")
+	me.promQL("count_over_time(vector(1)[1d:1s])", 1).has(http.StatusOK, `"86400"`)
 	me.call("GET", "/api/v1/query_range?query=1&start=0&end=1000000&step=1", "").has(http.StatusBadRequest, "11,000")
 
 	basic := http.Request{Header: http.Header{}}
@@ -280,6 +289,39 @@ func testDeletesOfSamplesByValue(t *testing.T, _ *harness.Cluster, me caller) {
 	me.wantRows("SELECT __name__, value FROM metrics", `[["contested",5]]`)
 	me.call("POST", "/v1/datasets/metrics/deletes", `{"where": "__name__ = 'contested'"}`).ok()
 	me.wantRows("SELECT count(*) FROM metrics", `[[0]]`)
+}
+
+// A panel's window slides while samples come on time and late, are merged and are deleted.
+func testKeptStepsChangeNoAnswer(t *testing.T, c *harness.Cluster, me caller) {
+	r, node := rand.New(rand.NewPCG(5, 6)), me.at(c.Role("query")[0])
+	me.call("PUT", "/v1/datasets/metrics", `{"partitions": 2}`).ok()
+	exprs := []string{
+		"m", "sum(increase(m[25s]))", "m offset 15s", "m offset -15s", "m - on (pod) other", "max_over_time(sum(m)[30s:7s])", "absent(m{pod='1'})",
+		"m @ end()", "m * 0 + start()", `sum_over_time({pod="2",__name__=~"o.*"}[range()])`,
+	}
+	for now := int64(60); now < 260; now += 1 + r.Int64N(12) {
+		var series []prompb.TimeSeries
+		for pod := range 3 {
+			late := r.Int64N(4) / 3 * r.Int64N(60)
+			series = append(series, timeSeries(now-late, float64(r.IntN(100)), "__name__", []string{"m", "other"}[r.IntN(2)], "pod", fmt.Sprint(pod)))
+		}
+		me.remoteWrite(series).has(http.StatusNoContent, "")
+		if r.IntN(8) == 0 {
+			me.call("POST", "/v1/datasets/metrics/deletes", fmt.Sprintf(`{"where": "pod = '%d'"}`, r.IntN(3))).ok()
+		}
+		end := (metricsStart + now + 10*r.Int64N(2)) / 5 * 5
+		for _, expr := range exprs {
+			path := fmt.Sprintf("/api/v1/query_range?start=%d&end=%d&step=5&lookback_delta=20&query=%s", end-100, end, url.QueryEscape(expr))
+			_, kept, _ := bytes.Cut(node.call("GET", path, "").ok().body, []byte(`"data"`))
+			_, whole, _ := bytes.Cut(node.call("GET", path, "", "Cache-Control", "no-store").ok().body, []byte(`"data"`))
+			if !bytes.Equal(kept, whole) {
+				t.Fatalf("%s at %d gives\n%s, and with no kept steps\n%s", expr, now, kept, whole)
+			}
+		}
+	}
+	if reused := c.Metric("shardlog_query_reused_steps_total"); reused == 0 {
+		t.Error("no step was used again")
+	}
 }
 
 func testRetentionOfSamples(t *testing.T, _ *harness.Cluster, me caller) {

@@ -191,6 +191,8 @@ func (p Policy) appendFresh(jobs []Job, fresh []*shard.Block) []Job {
 			job.Due = min(job.Due, fresh[n-1].Added)
 		case n == 1:
 			job.Due = fresh[0].Added.Add(3 * p.Fresh)
+		case fresh[0].IsSamples():
+			job.Due = min(job.Due, freshSamplesDue(job.Inputs))
 		default:
 			job.Due = max(job.Due, p.gatheredAt(job.Inputs, spread))
 		}
@@ -210,7 +212,7 @@ func (p Policy) gatheredAt(fresh []*shard.Block, spread time.Duration) logtypes.
 		if b.Added <= began.Add(p.Fresh/2) {
 			earlyRows = rows
 		}
-		if rows >= gatherRows && !b.IsSamples() || i+1 >= gatherBlocks {
+		if rows >= gatherRows || i+1 >= gatherBlocks {
 			return b.Added
 		}
 	}

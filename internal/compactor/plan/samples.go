@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
@@ -17,7 +18,7 @@ const (
 	// sampleFanIn weighs the blocks that a query of recent times reads against how often a sample is rewritten.
 	sampleFanIn = 6
 	// A block of KeepRows is kept once its series have keptLength samples on average, or it has reached keptTier.
-	keptLength, keptTier = 400, 6
+	keptLength, keptTier = 300, 7
 	// One job takes at most so many samples, and so many series counted by the block.
 	maxSampleRows, maxSampleSeries = 8 * MaxRows, 3 * MaxRows
 	// sampleSlack is the least disorder that still counts as on time. A sender's queues drift apart by more than a log's.
@@ -26,6 +27,15 @@ const (
 
 func keepsSamples(b *shard.Block) bool {
 	return b.Bytes >= keepBytes || b.Rows >= 4*KeepRows && (b.Rows/b.Series >= keptLength || Level(b.Level).tier() >= keptTier)
+}
+
+// freshSamplesDue is when there are so many fresh blocks that they must be merged. Each has all metrics, so every query reads them all.
+func freshSamplesDue(fresh []*shard.Block) logtypes.Time {
+	const most = 96
+	if len(fresh) < most {
+		return math.MaxInt64
+	}
+	return fresh[most-1].Added
 }
 
 func sampleMemory(b *shard.Block) int64 {

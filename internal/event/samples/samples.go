@@ -2,7 +2,6 @@
 package samples
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -45,6 +44,8 @@ const (
 // ErrMalformed refuses a whole request.
 var ErrMalformed = errors.New("the body is not a request of remote write in protobuf")
 
+var errBadRefs = errors.New("its labels are not pairs of the request's symbols")
+
 // Tally counts what a request had.
 type Tally struct {
 	// Saved counts the samples that were taken, repeats included.
@@ -74,16 +75,17 @@ type parser struct {
 	symbols  [][]byte
 
 	// These describe the series being read.
-	labels  []block.RawLabel
-	refs    []uint64
-	samples block.Samples
-	fault   error
+	nameRef    uint64 // waits for its value if hasNameRef is set
+	hasNameRef bool
+	samples    block.Samples
+	fault      error
 }
 
 // Parse adds a request's samples to a builder. A bad series or sample is left out, and counted. After an error,
 // which is ErrMalformed, event.ErrTooLarge or what Reserve returned, the builder may only be reset.
 func Parse(to *block.SeriesBuilder, body Body) (Tally, error) {
 	p := parser{Body: body, to: to, reserved: to.Bytes()}
+	defer to.EndRequest()
 	wanted := tagSeries1
 	if body.Format == event.RemoteWrite2 {
 		wanted = tagSeries2
@@ -122,20 +124,27 @@ func (p *parser) addSymbol(text []byte) error {
 }
 
 func (p *parser) addSeries(message []byte) error {
-	p.labels, p.refs, p.fault = p.labels[:0], p.refs[:0], nil
+	p.to.Begin()
 	p.samples.Truncate(0)
+	p.fault, p.hasNameRef = nil, false
 	many, second := false, p.Format == event.RemoteWrite2
-	for rest := message; len(rest) > 0; {
+	for rest := message; ; {
+		if !second {
+			rest = p.to.Repeat(rest)
+		}
+		if len(rest) == 0 {
+			break
+		}
 		tag, number, content, next := protobuf.Next(rest)
-		ok := tag != 0
+		ok, field := tag != 0, rest[:len(rest)-len(next)]
 		rest = next
 		switch {
 		case tag == tagLabels && !second:
-			ok = p.readLabel(content)
+			ok = p.readLabel(content, field)
 		case tag == tagLabels:
 			ok = p.readRefs(content)
 		case tag == tagLabelRef && second:
-			p.addRef(number)
+			p.addRef(number, nil)
 		case tag == tagSample && len(message) > partSamples:
 			many = true
 		case tag == tagSample:
@@ -149,7 +158,11 @@ func (p *parser) addSeries(message []byte) error {
 			return ErrMalformed
 		}
 	}
-	p.resolveRefs()
+	if n := p.to.Pending(); p.fault == nil && p.hasNameRef {
+		p.fault = errBadRefs
+	} else if p.fault == nil && (n == 0 || n > maxLabels) {
+		p.fault = fmt.Errorf("it has %d labels, and must have from 1 to %d", n, maxLabels)
+	}
 	if many { // in parts, once all the labels are known
 		if err := each(message, tagSample, p.addSample); err != nil {
 			return err
@@ -168,7 +181,7 @@ func (p *parser) addSample(message []byte) error {
 	return p.flush()
 }
 
-func (p *parser) readLabel(message []byte) bool {
+func (p *parser) readLabel(message, spelling []byte) bool {
 	name, text, ok := protobuf.ShortPair(message)
 	if !ok {
 		name, text = nil, nil
@@ -185,43 +198,49 @@ func (p *parser) readLabel(message []byte) bool {
 			text = content
 		}
 	}
-	p.addLabel(name, text)
+	p.addLabel(name, text, spelling)
 	return true
 }
 
-func (p *parser) addLabel(name, text []byte) {
-	if len(p.labels) < maxLabels && len(text) <= p.MaxValueBytes {
-		p.labels = append(p.labels, block.RawLabel{Name: name, Value: text})
-	} else if p.fault == nil {
-		p.fault = fmt.Errorf("it has more than %d labels, or one that is longer than the tenant's limit value_bytes of %d", maxLabels, p.MaxValueBytes)
+func (p *parser) addLabel(name, text, spelling []byte) {
+	switch {
+	case p.fault != nil || p.to.Pending() > maxLabels:
+	case len(text) > p.MaxValueBytes:
+		p.fault = fmt.Errorf("the value of its label %.300q is longer than the tenant's limit value_bytes of %d", name, p.MaxValueBytes)
+	default:
+		p.fault = p.to.Label(name, text, spelling)
 	}
 }
 
 func (p *parser) readRefs(packed []byte) bool {
-	for len(packed) > 0 {
+	var pair []byte
+	for {
+		if !p.hasNameRef {
+			packed = p.to.Repeat(packed)
+			pair = packed
+		}
+		if len(packed) == 0 {
+			return true
+		}
 		ref, n := protowire.ConsumeVarint(packed)
 		if n < 0 {
 			return false
 		}
-		p.addRef(ref)
 		packed = packed[n:]
-	}
-	return true
-}
-
-func (p *parser) addRef(ref uint64) {
-	if len(p.refs) < 2*(maxLabels+1) {
-		p.refs = append(p.refs, ref)
+		p.addRef(ref, pair[:max(len(pair)-len(packed), 0)])
 	}
 }
 
-func (p *parser) resolveRefs() {
-	for refs := p.refs; len(refs) > 0; refs = refs[2:] {
-		if len(refs) == 1 || max(refs[0], refs[1]) >= uint64(len(p.symbols)) {
-			p.fault = errors.New("its labels are not pairs of the request's symbols")
-			return
-		}
-		p.addLabel(p.symbols[refs[0]], p.symbols[refs[1]])
+// addRef takes the number of a symbol, which is in turn a label's name and its value.
+func (p *parser) addRef(ref uint64, spelling []byte) {
+	p.hasNameRef = !p.hasNameRef
+	switch {
+	case ref >= uint64(len(p.symbols)):
+		p.fault = errBadRefs
+	case p.hasNameRef:
+		p.nameRef = ref
+	case p.fault == nil:
+		p.addLabel(p.symbols[p.nameRef], p.symbols[ref], spelling)
 	}
 }
 
@@ -254,7 +273,7 @@ func (p *parser) readSample(message []byte) bool {
 func (p *parser) flush() error {
 	n, fault := p.samples.Len(), p.fault
 	if n > 0 && fault == nil {
-		fault = p.to.Add(p.labels, p.samples)
+		p.to.Add(p.samples)
 	}
 	p.samples.Truncate(0)
 	if fault == nil {
@@ -263,7 +282,7 @@ func (p *parser) flush() error {
 		p.Rejected += n
 	}
 	if fault != nil && n > 0 && p.Reason == "" {
-		p.Reason = fmt.Sprintf("a series of %.200q was left out because %v", p.metricName(), fault)
+		p.Reason = fmt.Sprintf("a series was left out because %v", fault)
 	}
 	if p.to.Labels() > event.MaxBatchFields {
 		return event.ErrTooLarge
@@ -273,13 +292,4 @@ func (p *parser) flush() error {
 		return p.Reserve(lacking)
 	}
 	return nil
-}
-
-func (p *parser) metricName() (name string) {
-	for _, l := range p.labels {
-		if string(l.Name) == block.NameLabel {
-			name = cmp.Or(name, string(l.Value))
-		}
-	}
-	return name
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
 
@@ -75,8 +76,8 @@ func TestABadSeriesCostsNoOtherAndLeavesNothingBehind(t *testing.T) {
 	alone, _ := inBothVersions(t, 2, good, good)
 	want, _, _, _ := parse(event.RemoteWrite1, alone)
 	for reason, labels := range map[string][]string{
-		"twice": {"a", "2", "b", "1", "a", "3"}, "no labels": {"a", ""}, "not UTF-8": {"b", "1", "a", "\xff"}, "cannot be named": {"\xff", "1"}, `named ""`: {"", "1"},
-		"longer than 255": {strings.Repeat("n", 256), "1"}, "value_bytes": {"a", strings.Repeat("v", 1001)}, "more than 1022": many,
+		"twice": {"a", "2", "b", "1", "a", "3"}, "0 labels": {"a", ""}, "not UTF-8": {"b", "1", "a", "\xff"}, "cannot be named": {"\xff", "1"}, `named ""`: {"", "1"},
+		"longer than 255": {strings.Repeat("n", 256), "1"}, "value_bytes": {"a", strings.Repeat("v", 1001)}, "1023 labels": many,
 	} {
 		first, second := inBothVersions(t, 2, good, labels, good)
 		for format, data := range map[event.Format][]byte{event.RemoteWrite1: first, event.RemoteWrite2: second} {
@@ -85,6 +86,38 @@ func TestABadSeriesCostsNoOtherAndLeavesNothingBehind(t *testing.T) {
 				t.Errorf("%s, format %d: %+v, %v", reason, format, tally, err)
 			}
 		}
+	}
+}
+
+// Labels that repeat are known by their bytes, which in another request of version 2 stand for other symbols.
+func TestRequestsThatShareABlockKeepTheirOwnLabels(t *testing.T) {
+	r := rand.New(rand.NewPCG(1, 1))
+	var got, want block.SeriesBuilder
+	for range 200 {
+		var series [][]string
+		for range 1 + r.IntN(5) {
+			var labels []string
+			want.Begin()
+			for _, name := range []string{"a", "b", "c", "d"}[r.IntN(2) : 3+r.IntN(2)] {
+				labels = append(labels, name, fmt.Sprint(r.IntN(4)/3))
+				if err := want.Label([]byte(name), []byte(labels[len(labels)-1]), nil); err != nil {
+					t.Fatal(err)
+				}
+			}
+			want.Add(block.Samples{Times: []int64{0}, Values: []float64{0}})
+			series = append(series, labels)
+		}
+		first, second := inBothVersions(t, 1, series...)
+		body := []Body{{Format: event.RemoteWrite1, Data: first}, {Format: event.RemoteWrite2, Data: second}}[min(r.IntN(4), 1)]
+		body.MaxValueBytes, body.Reserve = 10, func(int) error { return nil }
+		if _, err := Parse(&got, body); err != nil {
+			t.Fatal(err)
+		}
+	}
+	gotBlock, err1 := got.Encode(block.Fast)
+	wantBlock, err2 := want.Encode(block.Fast)
+	if err := errors.Join(err1, err2); err != nil || !bytes.Equal(gotBlock, wantBlock) {
+		t.Errorf("the blocks differ: %v", err)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"math/bits"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/prometheus/promql"
@@ -20,7 +21,8 @@ import (
 
 const (
 	// subqueryStep is for a subquery that gives none. It is Prometheus's default interval for evaluations.
-	subqueryStep = time.Minute
+	subqueryStep    = time.Minute
+	defaultLookback = 5 * time.Minute
 	// maxNotes bounds an answer's warnings, and its infos, as in Prometheus.
 	maxNotes = 10
 )
@@ -35,6 +37,9 @@ var language = parser.NewParser(parser.Options{
 
 // Parse reads an expression as queries do. Its error is an apierr.BadQuery.
 func Parse(expr string) (parser.Expr, error) {
+	if err := checkLength(expr); err != nil {
+		return nil, err
+	}
 	parsed, err := language.ParseExpr(expr)
 	if err != nil {
 		return nil, apierr.New(apierr.BadQuery, "%w", err)
@@ -51,11 +56,19 @@ type Store interface {
 type Engine struct {
 	store Store
 	// byPoints has a *promql.Engine for each bound on the values that a query may hold at once.
-	byPoints sync.Map
+	byPoints    sync.Map
+	steps       stepCache
+	reusedSteps atomic.Int64
 }
 
 // NewEngine returns an engine over a store.
 func NewEngine(store Store) *Engine { return &Engine{store: store} }
+
+// KeepSteps lets the engine keep range queries' answers in so much memory. Call it before any query.
+func (e *Engine) KeepSteps(bytes int) { e.steps.capacity = bytes }
+
+// ReusedSteps counts the steps that were taken from those answers.
+func (e *Engine) ReusedSteps() int64 { return e.reusedSteps.Load() }
 
 // engineFor returns one whose queries' values fit in some memory. Rounding that down keeps the engines few.
 func (e *Engine) engineFor(memoryBytes int64) *promql.Engine {
@@ -82,6 +95,8 @@ type Request struct {
 	Step      time.Duration
 	// Lookback is how far back a selector looks for a sample, five minutes if it is zero.
 	Lookback time.Duration
+	// NoCache evaluates every step of a range query.
+	NoCache bool
 }
 
 // Result is the answer to a query.
@@ -118,31 +133,63 @@ func (e *Engine) Instant(ctx context.Context, tenant query.Tenant, req Request) 
 // evaluate gives use the value, which is good only during that call. The caller must release the result's reading.
 func (e *Engine) evaluate(ctx context.Context, tenant query.Tenant, req Request, use func(parser.Value, *query.SampleReader) error) (result *Result, err error) {
 	result, req.Text = new(Result), req.Expr
+	if err := checkLength(req.Expr); err != nil {
+		return nil, err
+	}
+	if req.Lookback <= 0 {
+		req.Lookback = defaultLookback
+	}
 	result.Reading, err = e.store.ReadSamples(ctx, tenant, req.SampleRequest, func(ctx context.Context, r *query.SampleReader) error {
-		s := &snapshot{ctx: ctx, reader: r, steps: 1}
-		q, err := e.prepare(s, req)
-		if err != nil {
-			return apierr.New(apierr.BadQuery, "invalid parameter \"query\": %w", err)
+		s := &snapshot{ctx: ctx, reader: r, lookback: req.Lookback.Milliseconds()}
+		finish := func(o outcome) error {
+			result.Warnings, result.Infos = o.warnings, o.infos
+			return use(o.value, r)
 		}
-		defer q.Close()
-		out := q.Exec(ctx)
-		if _, tooMany := errors.AsType[promql.ErrTooManySamples](out.Err); tooMany {
-			return budget.ErrTooLarge
+		if req.Step > 0 {
+			return e.runSteps(s, tenant, req, finish)
 		}
-		switch {
-		case s.failure != nil:
-			return s.failure
-		case out.Err != nil:
-			return executionError(out.Err)
-		}
-		result.Warnings, result.Infos = out.Warnings.AsStrings(req.Expr, maxNotes, maxNotes)
-		return use(out.Value, r)
+		return e.run(s, req, finish)
 	})
 	if err != nil {
 		return nil, explain(err)
 	}
-	result.Warnings = append(result.Warnings, result.Reading.Warnings...)
+	result.Warnings = slices.Concat(result.Warnings, result.Reading.Warnings)
 	return result, nil
+}
+
+// outcome is what Prometheus's engine gives. Its lists are sorted.
+type outcome struct {
+	value           parser.Value
+	warnings, infos []string
+}
+
+// run gives use the outcome, whose value is good only during that call.
+func (e *Engine) run(s *snapshot, req Request, use func(outcome) error) error {
+	q, err := e.prepare(s, req)
+	if err != nil {
+		return apierr.New(apierr.BadQuery, "invalid parameter \"query\": %w", err)
+	}
+	defer q.Close()
+	s.cost, err = costOf(q.Statement().(*parser.EvalStmt), len(req.Expr))
+	if err == nil {
+		err = s.reader.Charge(s.cost.bytes)
+	}
+	if err != nil {
+		return err
+	}
+	out := q.Exec(s.ctx)
+	switch _, tooMany := errors.AsType[promql.ErrTooManySamples](out.Err); {
+	case s.failure != nil:
+		return s.failure
+	case tooMany:
+		return budget.ErrTooLarge
+	case out.Err != nil:
+		return executionError(out.Err)
+	}
+	warnings, infos := out.Warnings.AsStrings(req.Expr, maxNotes, maxNotes)
+	slices.Sort(warnings)
+	slices.Sort(infos)
+	return use(outcome{out.Value, warnings, infos})
 }
 
 // explain replaces advice that is meant for SQL.
@@ -162,7 +209,6 @@ func executionError(cause error) error {
 func (e *Engine) prepare(s *snapshot, req Request) (promql.Query, error) {
 	engine, options := e.engineFor(s.reader.MemoryLimit()), promql.NewPrometheusQueryOpts(false, req.Lookback)
 	if req.Step > 0 {
-		s.steps = int64(req.End.Sub(req.Time)/req.Step) + 1
 		return engine.NewRangeQuery(s.ctx, s, options, req.Expr, req.Time, req.End, req.Step)
 	}
 	if req.Time.IsZero() {

@@ -55,6 +55,7 @@ func (e *Engine) serveRange(r *http.Request, tenant query.Tenant) (http.Handler,
 	p := paramsOf(r)
 	p.require("start", "end", "step")
 	req := Request{Time: p.time("start", earliest), End: p.time("end", latest), Step: p.duration("step")}
+	req.NoCache = strings.Contains(r.Header.Get("Cache-Control"), "no-store")
 	switch span := req.End.UnixMilli() - req.Time.UnixMilli(); {
 	case span < 0:
 		p.refuse("end", "end timestamp must not be before start time")

@@ -29,11 +29,11 @@ type snapshot struct {
 	ctx    context.Context
 	reader *query.SampleReader
 	// failure is the store's first error. The engine would make it part of a text.
-	failure error
-	// steps is the most values that the engine may keep of a series.
-	steps int64
+	failure  error
+	cost     cost
+	lookback int64
 	// unyielded counts the samples since the last turn, and decodedBytes is what has been charged for the longest series.
-	unyielded    int
+	unyielded    int64
 	decodedBytes int64
 }
 
@@ -76,11 +76,12 @@ func (q *querier) Select(_ context.Context, _ bool, hints *storage.SelectHints, 
 	if q.failure != nil {
 		return storage.ErrSeriesSet(q.failure)
 	}
-	withSamples, steps := hints.Func != "series", int64(1)
-	if hints.Step > 0 && q.steps > 1 {
-		steps = min((hints.End-hints.Start-hints.Range)/hints.Step+1, q.steps)
+	set := &seriesSet{snapshot: q.snapshot, steps: 1, overlap: 1}
+	if hints.Step > 0 {
+		set.steps += max(hints.End-hints.Start+1-cmp.Or(hints.Range, q.lookback), 0) / hints.Step
+		set.overlap = min(hints.Range/hints.Step+1, set.steps)
 	}
-	set := &seriesSet{snapshot: q.snapshot}
+	withSamples, labelCopies := hints.Func != "series", 2+int(q.cost.labelGrowth/freeLabelGrowth)
 	var builder labels.ScratchBuilder
 	var err error
 	set.selection, err = q.reader.Select(q.ctx, selectorOf(matchers, hints.Start, hints.End), withSamples, func(found []series.Label) int {
@@ -90,7 +91,7 @@ func (q *querier) Select(_ context.Context, _ bool, hints *storage.SelectHints, 
 		}
 		s := oneSeries{set, builder.Labels(), len(set.all)}
 		set.all = append(set.all, s)
-		return bytesPerSeries + 2*int(s.labels.ByteSize()) + int(steps)*bytesPerPoint
+		return bytesPerSeries + labelCopies*int(s.labels.ByteSize()) + int(set.steps)*bytesPerPoint
 	})
 	if err != nil {
 		return storage.ErrSeriesSet(q.fail(err))
@@ -113,6 +114,8 @@ type seriesSet struct {
 	selection *series.Selection
 	all       []oneSeries
 	passed    int
+	// The engine evaluates each series at so many steps, and a sample is in the windows of overlap of those.
+	steps, overlap int64
 }
 
 func (s *seriesSet) Next() bool {
@@ -144,7 +147,11 @@ func (s *oneSeries) Iterator(reuse chunkenc.Iterator) chunkenc.Iterator {
 	if bytes := int64(bytesPerPoint * cap(it.Times)); bytes > q.decodedBytes && it.err == nil {
 		q.decodedBytes, it.err = bytes, q.reader.Charge(bytes-q.decodedBytes)
 	}
-	q.unyielded += it.Len() + turnCostOfSeries + int(q.steps)
+	work := int64(it.Len()) * s.set.overlap
+	if work > maxSeriesWork {
+		it.err = errSeriesWork
+	}
+	q.unyielded += work + turnCostOfSeries + s.set.steps
 	if q.unyielded >= samplesPerTurn && it.err == nil {
 		q.unyielded, it.err = 0, q.reader.Yield(q.ctx)
 	}

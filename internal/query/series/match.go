@@ -4,7 +4,9 @@ package series
 import (
 	"cmp"
 	"slices"
+	"strings"
 
+	"github.com/lanternwatch/shardlog/internal/base/lazymap"
 	"github.com/lanternwatch/shardlog/internal/block"
 )
 
@@ -12,7 +14,7 @@ import (
 type Matcher struct {
 	Label   string
 	Matches func(value string) bool
-	// Among, unless it is empty, has all the values that match.
+	// Among, unless it is empty, is exactly the values that match.
 	Among []string
 }
 
@@ -38,10 +40,19 @@ func (s *Selector) Keys() (keys []block.KeyRange) {
 
 // matching finds the series of one table after another that some matchers accept.
 type matching struct {
-	matchers      []Matcher
+	// metric is the name that they must have, if there is just one.
+	metric        string
+	tests         []labelTest
 	spans, others []block.Run
 	// verdicts has one for each value of the label that is being tested.
 	verdicts []verdict
+}
+
+type labelTest struct {
+	Matcher
+	takesAbsent bool
+	// known has the results of a pattern, since most blocks have the same values.
+	known map[string]bool
 }
 
 type verdict uint8
@@ -53,54 +64,73 @@ const (
 )
 
 // newMatching puts the metric's name first, since merged blocks have each in one run, and then those that name their values.
-func newMatching(matchers []Matcher) matching {
-	rank := func(m Matcher) int {
-		if m.Label == block.NameLabel {
+func newMatching(matchers []Matcher) (m matching) {
+	for _, matcher := range matchers {
+		if matcher.Label == block.NameLabel && len(matcher.Among) == 1 && matcher.Among[0] != "" && m.metric == "" {
+			m.metric = matcher.Among[0]
+		} else {
+			m.tests = append(m.tests, labelTest{Matcher: matcher, takesAbsent: matcher.Matches("")})
+		}
+	}
+	rank := func(t labelTest) int {
+		if t.Label == block.NameLabel {
 			return 0
 		}
-		return 2 - min(len(m.Among), 1)
+		return 2 - min(len(t.Among), 1)
 	}
-	return matching{matchers: slices.SortedStableFunc(slices.Values(matchers), func(a, b Matcher) int { return cmp.Compare(rank(a), rank(b)) })}
+	slices.SortStableFunc(m.tests, func(a, b labelTest) int { return cmp.Compare(rank(a), rank(b)) })
+	return m
+}
+
+func (t *labelTest) accepts(value string) bool {
+	const mostKnown, longestKnown = 1 << 12, 256
+	if len(t.Among) > 0 || len(value) > longestKnown {
+		return t.Matches(value)
+	}
+	matches, isKnown := t.known[value]
+	if !isKnown {
+		matches = t.Matches(value)
+		if len(t.known) < mostKnown {
+			lazymap.Put(&t.known, strings.Clone(value), matches)
+		}
+	}
+	return matches
 }
 
 // in returns ascending runs of series, which are good until the next call.
 func (m *matching) in(t *block.SeriesTable) []block.Run {
-	m.spans = append(m.spans[:0], block.Run{To: uint32(len(t.IDs))})
-	for i := 0; i < len(m.matchers) && len(m.spans) > 0; i++ {
-		matcher := &m.matchers[i]
-		if c := t.Label(matcher.Label); c != nil {
-			m.narrow(matcher, c)
-		} else if !matcher.Matches("") {
+	if m.metric != "" {
+		m.spans = t.AppendMetric(m.spans[:0], m.metric)
+	} else {
+		m.spans = append(m.spans[:0], block.Run{To: uint32(len(t.IDs))})
+	}
+	for i := 0; i < len(m.tests) && len(m.spans) > 0; i++ {
+		if c := t.Label(m.tests[i].Label); c != nil {
+			m.narrow(&m.tests[i], c)
+		} else if !m.tests[i].takesAbsent {
 			return nil
 		}
 	}
 	return m.spans
 }
 
-func (m *matching) narrow(matcher *Matcher, c *block.LabelColumn) {
-	const fewValues = 4
-	takesAbsent, isListed := matcher.Matches(""), len(matcher.Among) > 0 && len(matcher.Among) <= fewValues
+func (m *matching) narrow(test *labelTest, c *block.LabelColumn) {
 	m.verdicts = append(m.verdicts[:0], make([]verdict, c.Values.Len())...)
-	mayMatch := takesAbsent || !isListed
-	for i := 0; isListed && i < len(matcher.Among); i++ {
-		if code := c.Values.Index(matcher.Among[i], 0); code >= 0 {
-			m.verdicts[code], mayMatch = accepted, true
-		}
-	}
-	kept := m.others[:0]
-	for i := 0; mayMatch && i < len(m.spans); i++ {
-		at, end := m.spans[i].From, m.spans[i].To
-		for _, r := range c.RunsFrom(at) {
+	kept, runs := m.others[:0], c.Runs
+	for _, span := range m.spans {
+		at, end := span.From, span.To
+		runs = block.RunsFrom(runs, at)
+		for _, r := range runs {
 			if r.From >= end {
 				break
 			}
-			if takesAbsent {
+			if test.takesAbsent {
 				kept = appendSpan(kept, at, r.From)
 			}
 			v := &m.verdicts[r.Code]
-			if *v == untested && !isListed {
+			if *v == untested {
 				*v = refused
-				if matcher.Matches(c.Values.At(int(r.Code))) {
+				if test.accepts(c.Values.At(int(r.Code))) {
 					*v = accepted
 				}
 			}
@@ -109,7 +139,7 @@ func (m *matching) narrow(matcher *Matcher, c *block.LabelColumn) {
 			}
 			at = r.To
 		}
-		if takesAbsent {
+		if test.takesAbsent {
 			kept = appendSpan(kept, at, end)
 		}
 	}

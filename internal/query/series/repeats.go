@@ -81,6 +81,7 @@ func (f *repeatFinder) add(number int, keys block.KeyRange) (err error) {
 	b := &f.blocks[number]
 	f.keys = b.AppendKeys(f.keys[:0])
 	for i, id := range b.IDs {
+		f.index.Expect(b.IDs, i, 0)
 		if !keys.Has(f.keys[i]) {
 			continue
 		}

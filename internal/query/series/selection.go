@@ -24,10 +24,13 @@ type Selection struct {
 	index    block.SeriesIndex
 	samples  int64
 
-	// pages hold the pieces. A series' pieces are a list, and latest has the place of the one that was added last.
+	// pages hold the pieces, and places has each one's. Decode sorts those by series, and then ends has where each series' end.
 	pages     [][]byte
 	pageBytes int
-	latest    []place
+	places    []place
+	ends      []uint32
+	// touched is of no use but to have bytes fetched from memory.
+	touched byte
 
 	added   []uint32
 	cursors []labelCursor
@@ -36,8 +39,7 @@ type Selection struct {
 	pieces  []piece
 }
 
-// A place is a page's number plus one, and 32 bits lower an offset in that. Zero ends a list.
-type place uint64
+type place struct{ series, page, offset uint32 }
 
 // A piece is a series' samples from one block. Only those from least to greatest count.
 type piece struct {
@@ -63,13 +65,16 @@ func (s *Selection) Series() int { return s.index.Len() }
 func (s *Selection) Samples() int64 { return s.samples }
 
 // Size is the memory that the selection holds, in bytes.
-func (s *Selection) Size() int { return s.index.Size() + s.pageBytes + 8*cap(s.latest) }
+func (s *Selection) Size() int {
+	return s.index.Size() + s.pageBytes + 12*(cap(s.places)+len(s.places))
+}
 
 // Add takes the matching series of a block. isCut says that the block may have times that are not visible.
 func (s *Selection) Add(v *block.VisibleSeries, isCut bool) error {
 	s.added = s.added[:0]
 	for _, span := range s.in(v.SeriesTable) {
 		for i := int(span.From); i < int(span.To); i++ {
+			s.index.Expect(v.IDs[:span.To], i, int(span.From))
 			chunk, count, err := s.visibleChunk(v, i, isCut)
 			if err != nil {
 				return err
@@ -79,11 +84,11 @@ func (s *Selection) Add(v *block.VisibleSeries, isCut bool) error {
 			}
 			number, isNew := s.index.Number(v.IDs[i])
 			if isNew {
-				s.added, s.latest = append(s.added, uint32(i)), append(s.latest, 0)
+				s.added = append(s.added, uint32(i))
 			}
 			if !s.WithoutSamples {
 				s.samples += int64(count)
-				s.keep(&s.latest[number], &chunk, v, count < chunk.Count)
+				s.keep(number, &chunk, v, count < chunk.Count)
 			}
 		}
 	}
@@ -111,15 +116,15 @@ func (s *Selection) visibleChunk(v *block.VisibleSeries, i int, isCut bool) (chu
 	return chunk, count, err
 }
 
-func (s *Selection) keep(latest *place, chunk *block.Chunk, v *block.VisibleSeries, isCut bool) {
-	const firstPage, largestPage, headBytes = 4 << 10, 1 << 20, 7 * binary.MaxVarintLen64
+func (s *Selection) keep(series uint32, chunk *block.Chunk, v *block.VisibleSeries, isCut bool) {
+	const firstPage, largestPage, headBytes = 4 << 10, 1 << 20, 6 * binary.MaxVarintLen64
 	last := len(s.pages) - 1
 	if size := headBytes + len(chunk.Times) + len(chunk.Values); last < 0 || cap(s.pages[last])-len(s.pages[last]) < size {
 		size = max(size, min(max(s.pageBytes, firstPage), largestPage))
 		s.pages, s.pageBytes, last = append(s.pages, make([]byte, 0, size)), s.pageBytes+size, last+1
 	}
-	page := binary.LittleEndian.AppendUint64(s.pages[last], uint64(*latest))
-	page = binary.LittleEndian.AppendUint64(page, uint64(chunk.Base))
+	s.places = append(s.places, place{series, uint32(last), uint32(len(s.pages[last]))})
+	page := binary.LittleEndian.AppendUint64(s.pages[last], uint64(chunk.Base))
 	if isCut {
 		page = binary.AppendUvarint(page, uint64(chunk.Count)<<1|1)
 		page = binary.AppendUvarint(binary.AppendUvarint(page, uint64(v.Least)), uint64(v.Greatest))
@@ -127,13 +132,13 @@ func (s *Selection) keep(latest *place, chunk *block.Chunk, v *block.VisibleSeri
 		page = binary.AppendUvarint(page, uint64(chunk.Count)<<1)
 	}
 	page = binary.AppendUvarint(binary.AppendUvarint(page, uint64(len(chunk.Times))), uint64(len(chunk.Values)))
-	*latest, s.pages[last] = place(last+1)<<32|place(len(s.pages[last])), append(append(page, chunk.Times...), chunk.Values...)
+	s.pages[last] = append(append(page, chunk.Times...), chunk.Values...)
 }
 
 // pieceAt reads what keep wrote.
-func (s *Selection) pieceAt(at place, p *piece) (before place) {
-	data := s.pages[at>>32-1][uint32(at):]
-	before, p.Base, data = place(binary.LittleEndian.Uint64(data)), int64(binary.LittleEndian.Uint64(data[8:])), data[16:]
+func (s *Selection) pieceAt(at place, p *piece) {
+	data := s.pages[at.page][at.offset:]
+	p.Base, data = int64(binary.LittleEndian.Uint64(data)), data[8:]
 	next := func() int64 {
 		v, n := binary.Uvarint(data)
 		data = data[n:]
@@ -147,14 +152,13 @@ func (s *Selection) pieceAt(at place, p *piece) (before place) {
 	times, values := next(), next()
 	p.Times, p.Values = data[:times], data[times:][:values]
 	p.first = p.FirstTime()
-	return before
 }
 
 // announce calls onSeries for some ascending series of a table.
 func (s *Selection) announce(t *block.SeriesTable, some []uint32) {
 	s.cursors = s.cursors[:0]
 	for i := range t.Labels {
-		if runs := t.Labels[i].RunsFrom(some[0]); len(runs) > 0 && runs[0].From <= some[len(some)-1] {
+		if runs := block.RunsFrom(t.Labels[i].Runs, some[0]); len(runs) > 0 && runs[0].From <= some[len(some)-1] {
 			s.cursors = append(s.cursors, labelCursor{&t.Labels[i], runs})
 		}
 	}
@@ -162,12 +166,7 @@ func (s *Selection) announce(t *block.SeriesTable, some []uint32) {
 		s.labels = s.labels[:0]
 		for i := range s.cursors {
 			c := &s.cursors[i]
-			if len(c.rest) > 0 && c.rest[0].To <= series {
-				c.rest = c.rest[1:]
-				if len(c.rest) > 0 && c.rest[0].To <= series {
-					c.rest = c.RunsFrom(series)
-				}
-			}
+			c.rest = block.RunsFrom(c.rest, series)
 			if len(c.rest) > 0 && c.rest[0].From <= series {
 				s.labels = append(s.labels, Label{c.Name, c.Values.At(int(c.rest[0].Code))})
 			}
@@ -178,15 +177,35 @@ func (s *Selection) announce(t *block.SeriesTable, some []uint32) {
 	clear(s.labels[:cap(s.labels)])
 }
 
-// Decode sets into to a series' samples, one for each time, in order.
-func (s *Selection) Decode(series int, into *block.Samples) error {
-	s.pieces = s.pieces[:0]
-	for at := s.latest[series]; at != 0; {
-		s.pieces = append(s.pieces, piece{})
-		at = s.pieceAt(at, &s.pieces[len(s.pieces)-1])
+func (s *Selection) sortPlaces() {
+	ends, sorted := make([]uint32, s.Series()+2), make([]place, len(s.places))
+	for _, p := range s.places {
+		ends[p.series+2]++
 	}
-	slices.Reverse(s.pieces) // Blocks mostly come in the order of their times.
-	for i := 1; i < len(s.pieces); i++ {
+	for i := 2; i < len(ends); i++ {
+		ends[i] += ends[i-1]
+	}
+	for _, p := range s.places {
+		sorted[ends[p.series+1]] = p
+		ends[p.series+1]++
+	}
+	s.ends, s.places = ends, sorted
+}
+
+// Decode sets into to a series' samples, one for each time, in order. No block may be added afterwards.
+func (s *Selection) Decode(series int, into *block.Samples) error {
+	if s.ends == nil {
+		s.sortPlaces()
+	}
+	places := s.places[s.ends[series]:s.ends[series+1]]
+	for _, at := range places { // This way the processor waits for all of them at once.
+		s.touched += s.pages[at.page][at.offset]
+	}
+	s.pieces = slices.Grow(s.pieces[:0], len(places))[:len(places)]
+	for i, at := range places {
+		s.pieceAt(at, &s.pieces[i])
+	}
+	for i := 1; i < len(s.pieces); i++ { // Blocks mostly come in the order of their times.
 		if s.pieces[i].first < s.pieces[i-1].first {
 			slices.SortFunc(s.pieces, func(a, b piece) int { return cmp.Compare(a.first, b.first) })
 			break

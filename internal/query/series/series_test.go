@@ -36,9 +36,11 @@ func randomBlocks(t *testing.T, r *rand.Rand) (blocks []testBlock) {
 		start := r.Int64N(200)
 		for range 1 + r.IntN(40) {
 			s := sample{labels: [3]string{fmt.Sprint("m", r.IntN(3)), strings.Repeat("j", r.IntN(3)), strings.Repeat("p", r.IntN(4))}, time: start + r.Int64N(10)}
-			var raw []block.RawLabel
+			builder.Begin()
 			for i, name := range labelNames {
-				raw = append(raw, block.RawLabel{Name: []byte(name), Value: []byte(s.labels[i])})
+				if err := builder.Label([]byte(name), []byte(s.labels[i]), nil); err != nil {
+					t.Fatal(err)
+				}
 			}
 			var samples block.Samples
 			jitter := 1 + 2*r.Int64N(2)
@@ -47,9 +49,7 @@ func randomBlocks(t *testing.T, r *rand.Rand) (blocks []testBlock) {
 				samples.Append(s.time, s.value)
 				b.rows = append(b.rows, s)
 			}
-			if err := builder.Add(raw, samples); err != nil {
-				t.Fatal(err)
-			}
+			builder.Add(samples)
 		}
 		data, err := builder.Encode(block.Fast)
 		if err != nil {
