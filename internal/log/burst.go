@@ -4,7 +4,7 @@ import "context"
 
 type burstKey struct{}
 
-// InBurst lets an Append or an Inspect under the returned context wait a millisecond, to travel with others that are about to be made.
+// InBurst lets an Append or an Inspect under the returned context wait up to 25 ms, to travel with other calls of any client.
 // A Log is free to ignore that.
 func InBurst(ctx context.Context) context.Context { return context.WithValue(ctx, burstKey{}, true) }
 

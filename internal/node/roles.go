@@ -265,7 +265,7 @@ func (n *node) beRetention() error {
 	}
 	role := retention.New(retention.Config{
 		Name: n.self.Name, Members: retentionMembers.founders(n.file), Log: n.log, Blobs: blobs, Layout: n.layout(),
-		MemoryBytes: n.memory, Dropped: n.view.Dropped, ClusterVersion: n.view.ClusterVersion,
+		BlobNodes: len(blobMembers.listed(n.file)), MemoryBytes: n.memory, Dropped: n.view.Dropped, ClusterVersion: n.view.ClusterVersion,
 		HasLostDrop: n.view.HasLostDrop, FinishDrops: control.NewAdmin(n.view, n.file.Replicas).GiveUpTenants,
 		PartitionRate: n.file.PartitionRate, Hurry: n.file.Hurry, Now: n.clock.Estimate, Clock: n.clock,
 	}, n.logger, n.metrics)

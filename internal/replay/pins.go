@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
@@ -123,7 +124,7 @@ func (f *follower) movePin(ctx context.Context) {
 		// If this fails, the pin is evicted once it is in the way.
 		_, _ = f.reader.cfg.Log.Append(ctx, f.shard, shard.Encode(&shard.Evict{Reader: f.reader.cfg.Name, Renewed: pin.record}))
 	default:
-		f.setPin(ctx, f.postpone(ctx, target), false)
+		f.setPin(log.Unhurried(ctx), f.postpone(ctx, target), false)
 		f.reader.notePin(f)
 	}
 }

@@ -22,6 +22,9 @@ import (
 // auditRestFactor is how many times as long as a survey took the audit rests.
 const auditRestFactor = 9
 
+// A survey calls every blob node, so the audit rests once for each auditedNodes of them.
+const auditedNodes = 12
+
 // missingBlocks is what the last audit of each shard found.
 type missingBlocks struct {
 	mu      sync.Mutex
@@ -114,7 +117,7 @@ func (n *Node) auditShard(ctx context.Context, view worker.View) (found loss, er
 			names = append(names, b.Blob.Name(view.Shard))
 		}
 	}
-	if len(names) == 0 || !beat.Sleep(ctx, max(n.timing.auditRest, n.auditRest)) {
+	if len(names) == 0 || !beat.Sleep(ctx, max(n.timing.auditRest*time.Duration(1+n.cfg.BlobNodes/auditedNodes), n.auditRest)) {
 		return loss{}, ctx.Err()
 	}
 	slices.Sort(names)

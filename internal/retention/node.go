@@ -63,6 +63,7 @@ type timing struct {
 	audit       time.Duration // between audits of one shard's blocks
 	auditRest   time.Duration // before each audit
 	shrink      time.Duration // how long load must stay low before a dataset shrinks
+	deleteGap   time.Duration // between calls that delete a few blobs
 	filed       uint32        // how many receipts have their checkpoint write a receipt file
 }
 
@@ -70,12 +71,12 @@ var (
 	defaultTiming = timing{
 		round: 10 * time.Second, quietRound: time.Minute, evict: 30 * time.Second, evictTails: 6 * time.Minute, grace: 2 * time.Minute,
 		expire: 20 * time.Second, expireShare: 300, orphans: 10 * time.Minute, recent: time.Minute, shrink: 30 * time.Minute,
-		givenUp: time.Minute, audit: 20 * time.Second, auditRest: 250 * time.Millisecond, filed: 128,
+		givenUp: time.Minute, audit: 20 * time.Second, auditRest: 250 * time.Millisecond, deleteGap: 500 * time.Millisecond, filed: 128,
 	}
 	hurryTiming = timing{
 		round: time.Second, quietRound: 2 * time.Second, evict: 3 * time.Second, evictTails: 12 * time.Second, grace: 8 * time.Second,
 		expire: time.Second, orphans: 3 * time.Second, shrink: 20 * time.Second,
-		givenUp: 2 * time.Second, audit: 3 * time.Second, auditRest: 20 * time.Millisecond, filed: 16,
+		givenUp: 2 * time.Second, audit: 3 * time.Second, auditRest: 20 * time.Millisecond, deleteGap: 20 * time.Millisecond, filed: 16,
 	}
 )
 
@@ -87,6 +88,8 @@ type Config struct {
 	Blobs   blob.Store
 	Layout  shard.Layout
 	Hurry   bool
+	// BlobNodes is about how many there are.
+	BlobNodes int
 	// MemoryBytes is the process's budget, 1 GiB by default.
 	MemoryBytes int64
 	// PartitionRate is the events a second at which a partition splits.
@@ -121,6 +124,7 @@ type Node struct {
 	images     *semaphore.Weighted
 	imageBytes int64
 	missing    missingBlocks
+	deleter    deleter
 	// auditRest belongs to auditBlocks.
 	auditRest time.Duration
 
@@ -210,6 +214,7 @@ func New(cfg Config, logger *slog.Logger, reg prometheus.Registerer) *Node {
 	if cfg.Hurry {
 		n.timing = hurryTiming
 	}
+	n.deleter.store, n.deleter.gap = cfg.Blobs, n.timing.deleteGap
 	n.worker = worker.New(replay.Config{
 		Log: n.client.Clocked(), Blobs: cfg.Blobs, Layout: cfg.Layout, Name: cfg.Name, Hurry: cfg.Hurry, Logger: logger, Metrics: reg,
 	}, cfg.Members)

@@ -172,7 +172,7 @@ func (n *Node) delete(ctx context.Context, s logtypes.Shard, blobs []shard.BlobI
 		for i, b := range batch {
 			names[i] = b.Name(s)
 		}
-		if err := n.cfg.Blobs.Delete(ctx, names); err != nil {
+		if err := n.deleter.delete(ctx, names); err != nil {
 			return fmt.Errorf("deleting blobs: %w", err)
 		}
 		n.collected.Add(float64(len(names)))

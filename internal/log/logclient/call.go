@@ -123,15 +123,16 @@ func (c *Client) dispatch(k *call) {
 	}
 }
 
-// burstWait is how long the first call of a burst waits for the rest.
-const burstWait = time.Millisecond
+// Bursts leave at the multiples of burstEvery on the wall clock. So all clients' records
+// reach the log nodes together, and share the frames between those and their fsyncs.
+const burstEvery = 25 * time.Millisecond
 
 func (c *Client) endBurstSoon() {
 	if c.bursting {
 		return
 	}
 	c.bursting = true
-	time.AfterFunc(burstWait, func() {
+	time.AfterFunc(burstEvery-time.Duration(time.Now().UnixNano())%burstEvery, func() {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		c.bursting = false

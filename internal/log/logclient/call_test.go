@@ -81,7 +81,8 @@ func TestAnAppendInABurstWaitsBrieflyAndHoldsNoOtherCallUp(t *testing.T) {
 		n := c.guess(&call{})
 		n.running = true
 		c.mu.Unlock()
-		for _, want := range []time.Duration{burstWait, burstWait, 0} {
+		time.Sleep(time.Millisecond) // virtual time begins at a whole second
+		for _, want := range []time.Duration{burstEvery - time.Millisecond, burstEvery, 0} {
 			began := time.Now()
 			c.start(&call{inBurst: true})
 			c.start(&call{inBurst: want > 0})

@@ -116,3 +116,30 @@ func TestLogsElectASequencerOnVerySlowDisks(t *testing.T) {
 		}
 	}
 }
+
+func TestANewClusterHasOneElectionForEachLog(t *testing.T) {
+	for seed := range uint64(5) {
+		w := &world{rng: rand.New(rand.NewPCG(seed, 0)), tuning: core.DefaultTuning(false)}
+		w.cluster.Shards, w.cluster.Replicas, w.weather = 40, 3, weather{latency: ms, diskLatency: 2 * ms}
+		err := w.catch(func() {
+			w.populate(4, 4)
+			s := script{world: w}
+			for _, h := range w.hosts {
+				h.diskLag = time.Duration(w.rng.IntN(150)) * ms
+				w.boot(h)
+				s.runFor(700 * ms)
+			}
+			s.runFor(20 * time.Second)
+			var elections int
+			for _, h := range w.hosts {
+				elections += int(h.process.Status().Counters.Elections)
+			}
+			if elections != w.cluster.Shards+1 {
+				w.failf("%d logs had %d elections", w.cluster.Shards+1, elections)
+			}
+		})
+		if err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}
