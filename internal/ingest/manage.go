@@ -112,6 +112,7 @@ func (n *Node) Configure(ctx context.Context, t Tenant, name string, change data
 	if err != nil {
 		return shard.Metadata{}, err
 	}
+	defer n.datasets.FinishIfHungUp(ctx, id)
 	change.Caller = t.TokenID
 	standing, err := n.datasets.Configure(ctx, id, change)
 	return standing, classify(err)
@@ -125,6 +126,7 @@ func (n *Node) Drop(ctx context.Context, t Tenant, name string) error {
 	if err != nil {
 		return err
 	}
+	defer n.datasets.FinishIfHungUp(ctx, id)
 	if err := n.datasets.Drop(ctx, id, t.TokenID); err != nil {
 		return classify(err)
 	}

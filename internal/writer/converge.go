@@ -180,3 +180,21 @@ func (c *Client) lacking(ctx context.Context, id shard.DatasetID, taker logtypes
 	}
 	return needed, nil
 }
+
+// FinishIfHungUp follows a call that may have begun a change, and whose caller may have gone. Batches whose keys are
+// moving would otherwise wait for a second or more, since they can't tell a change that was left from one that is slow.
+func (c *Client) FinishIfHungUp(ctx context.Context, id shard.DatasetID) {
+	const inFlight, limit = 100 * time.Millisecond, 5 * time.Second
+	if !errors.Is(ctx.Err(), context.Canceled) {
+		return
+	}
+	k := c.knowledge(id)
+	if !k.finishing.CompareAndSwap(false, true) {
+		return
+	}
+	defer k.finishing.Store(false)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), limit)
+	defer cancel()
+	beat.Sleep(ctx, inFlight)  // the call's last record may still be on its way
+	_, _ = c.Converge(ctx, id) // or else batches and retention workers do
+}

@@ -32,6 +32,8 @@ type knowledge struct {
 	helping sync.Map    // by giver
 	lifting atomic.Bool // a fence
 	stalls  sync.Map    // a sentStall by shard
+	// finishing is set during FinishIfHungUp.
+	finishing atomic.Bool
 	// rechecking is set while recheckRoute or CorrectGuess waits for the home.
 	rechecking atomic.Bool
 	// screen is nil unless a shard has lately asked for the epoch. screening is a lock that a caller can give up on.

@@ -112,36 +112,11 @@ func (c *Client) dispatch(k *call) {
 	c.lastID++
 	k.ID = c.lastID
 	n.take(k)
-	if k.inBurst {
-		c.endBurstSoon()
-	} else {
-		n.flush()
-	}
+	c.sendInTime(n, k)
 	if !n.running {
 		n.running = true
 		c.goroutines.Go(func() { c.run(n) })
 	}
-}
-
-// Bursts leave at the multiples of burstEvery on the wall clock. So all clients' records
-// reach the log nodes together, and share the frames between those and their fsyncs.
-const burstEvery = 25 * time.Millisecond
-
-func (c *Client) endBurstSoon() {
-	if c.bursting {
-		return
-	}
-	c.bursting = true
-	time.AfterFunc(burstEvery-time.Duration(time.Now().UnixNano())%burstEvery, func() {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		c.bursting = false
-		for _, n := range c.nodes {
-			if len(n.frames) > 0 {
-				n.flush()
-			}
-		}
-	})
 }
 
 // guess takes turns between the nodes where the log belongs and all the others,

@@ -115,3 +115,31 @@ func TestTheControlLogsCallsQueueBehindNoShards(t *testing.T) {
 		}
 	})
 }
+
+func TestCallsToManyShardsTravelTogether(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		c := New(Config{Cluster: log.Cluster{Shards: 1, Replicas: 1, Founders: []log.Member{{Name: "a", Host: "a"}}}}, slog.New(slog.DiscardHandler), nil)
+		defer c.Close()
+		c.mu.Lock()
+		n := c.guess(&call{})
+		n.running = true
+		c.mu.Unlock()
+		frames := 0
+		for range 100 {
+			c.start(&call{})
+			if len(n.ready) > 0 {
+				<-n.ready
+				frames++
+			}
+		}
+		began := time.Now()
+		<-n.ready
+		if frames != promptCalls || time.Since(began) != clumpLasts {
+			t.Errorf("%d calls left at once, and the rest after %v", frames, time.Since(began))
+		}
+		c.start(&call{})
+		if len(n.ready) == 0 {
+			t.Error("a lone call waits")
+		}
+	})
+}

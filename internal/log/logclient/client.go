@@ -60,7 +60,7 @@ type Client struct {
 	subscribed map[logtypes.Shard][]*call
 	resting    map[*call]struct{} // subscriptions that are at no node
 	lastID     uint64
-	bursting   bool // while calls wait for the end of a burst
+	pace       pace
 	rule       topology.Rule
 	candidates []placement.Node // scratch
 }
