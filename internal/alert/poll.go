@@ -20,6 +20,8 @@ const (
 	// Each failure doubles the wait, up to these. Both leave time to evaluate within 30 s of the log's return.
 	maxPollWait     = 4 * time.Second
 	maxIdlePollWait = 20 * time.Second
+	// Only so many of a shard's readers poll it that often while it has no rules. One that finds some tells the other ranked nodes.
+	idlePollers = 2
 	// readingReserves is how many reserves read a shard's rules beforehand, in case the log is lost with the ranked nodes.
 	readingReserves = 3
 )
@@ -91,7 +93,7 @@ func (d *directory) run() {
 
 // pollWait returns the time between the shard's polls, after some failures in a row.
 func (d *directory) pollWait(failures int) time.Duration {
-	isRanked := d.isRanked()
+	above, _, isRanked := d.evaluator.rankOf(d.shard)
 	d.mu.Lock()
 	hasRules, wasRead := d.count > 0, d.last.through != 0
 	d.mu.Unlock()
@@ -101,6 +103,8 @@ func (d *directory) pollWait(failures int) time.Duration {
 		return min(pollEvery<<doublings, maxPollWait)
 	case isRanked && !wasRead && failures > 0: // it may have rules, and its log may only be starting
 		return min(pollEvery<<doublings, maxIdlePollWait)
+	case !hasRules && len(above) >= idlePollers && !d.evaluator.standIns.has(d.shard):
+		return maxIdlePollWait
 	}
 	return min(pollIdleEvery<<doublings, maxIdlePollWait)
 }

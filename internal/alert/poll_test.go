@@ -28,7 +28,8 @@ func TestOnlyAShardsReadersPollItAndLessOftenWhenThatFails(t *testing.T) {
 			shards[c.layout.Directory(c.addTenant(fmt.Sprint("t", i)).ID)] = true
 		}
 		time.Sleep(time.Second + time.Millisecond)
-		want := len(shards) * (place.Depth + readingReserves) * int(time.Minute/pollIdleEvery)
+		rested := len(shards) * (place.Depth + readingReserves) * int(time.Minute/maxIdlePollWait)
+		want := rested + len(shards)*idlePollers*int(time.Minute/pollIdleEvery-time.Minute/maxIdlePollWait)
 		if got := c.questionsIn(time.Minute); got != want {
 			c.t.Errorf("%d questions in a minute, want %d", got, want)
 		}
@@ -38,14 +39,15 @@ func TestOnlyAShardsReadersPollItAndLessOftenWhenThatFails(t *testing.T) {
 			n.cfg.Peers.SetMembers(c.members[5:])
 		}
 		time.Sleep(time.Second)
-		if got := c.questionsIn(time.Minute); got != want {
-			c.t.Errorf("%d questions in a minute after a change of members, want %d", got, want)
+		// One that has risen in rank ends its longer wait first.
+		if first, next := c.questionsIn(time.Minute), c.questionsIn(time.Minute); first < rested || first > want || next != want {
+			c.t.Errorf("%d and %d questions in the minutes after a change of members, want %d", first, next, want)
 		}
 
 		c.setLogDown(true)
 		time.Sleep(time.Minute)
-		if got := c.questionsIn(time.Minute); got > want/2 {
-			c.t.Errorf("%d questions in a minute of failures, want at most %d", got, want/2)
+		if got := c.questionsIn(time.Minute); got > rested {
+			c.t.Errorf("%d questions in a minute of failures, want at most %d", got, rested)
 		}
 	})
 }

@@ -46,8 +46,9 @@ func (s Stock) weigh(bytes int64) int64 {
 }
 
 const (
-	// KeyBytes is about what a remembered key takes on each replica.
-	KeyBytes = 130
+	// KeyBytes is the most that a remembered key needs on each replica: 46 bytes, and about 70 more during its shard's snapshot.
+	// Snapshots are taken one at a time, so keys weigh down to half of that as the fullest shard's part falls from one in spreadKeys.
+	KeyBytes, spreadKeys = 130, 16
 	// textCopies is the weight of a byte of text, which leaves the collector room. A snapshot copies a shard's text
 	// several times over. They are taken one at a time, so only the shard with the most weighs snapshotCopies more.
 	textCopies, snapshotCopies = 2, 3
@@ -119,10 +120,10 @@ type Ledger struct {
 type ledgerEntry struct {
 	ledger *Ledger
 	shard  logtypes.Shard
-	// held, the weight of the text in it, and the time from which its keys don't count, are guarded by ledger.mu.
-	held      map[TenantID]stocks
-	text      int64
-	keysLapse time.Time
+	// held, the weights of the text and the keys in it, and the time from which its keys don't count, are guarded by ledger.mu.
+	held       map[TenantID]stocks
+	text, keys int64
+	keysLapse  time.Time
 	// claims is guarded by it too.
 	claims claimLoad
 	// calls is the number of entries in the shard's memory of calls.
@@ -175,9 +176,9 @@ func (l *Ledger) set(e *ledgerEntry, held map[TenantID]stocks, keysLapse time.Ti
 	if old := l.shards[e.shard]; old != nil {
 		l.add(old.held, -1)
 	}
-	l.shards[e.shard], e.held, e.text, e.keysLapse, e.claims = e, held, 0, keysLapse, claims
+	l.shards[e.shard], e.held, e.text, e.keys, e.keysLapse, e.claims = e, held, 0, 0, keysLapse, claims
 	for _, s := range held {
-		e.text += s.total() - s[StockKeys]
+		e.text, e.keys = e.text+s.total()-s[StockKeys], e.keys+s[StockKeys]
 	}
 	l.add(held, +1)
 }
@@ -203,16 +204,20 @@ func (l *Ledger) share(tenant TenantID, of Stock) Share {
 		return Share{All: l.all, Others: l.all - l.tenants[tenant].total(), Own: l.tenants[tenant][of]}
 	}
 	largest, now := new(ledgerEntry), time.Now()
+	var allKeys, mostKeys int64
 	for _, e := range l.shards {
 		if !e.keysLapse.IsZero() && now.After(e.keysLapse) {
 			l.dropKeys(e)
 		}
+		allKeys, mostKeys = allKeys+e.keys, max(mostKeys, e.keys)
 		if e.text > largest.text || e.text == largest.text && e.shard < largest.shard {
 			largest = e
 		}
 	}
 	var share Share
+	keysWeight := min(1, 0.5+0.5*spreadKeys*float64(mostKeys)/float64(max(allKeys, 1)))
 	for id, held := range l.tenants {
+		held[StockKeys] = int64(keysWeight * float64(held[StockKeys]))
 		for s := StockKeys + 1; s < stockCount; s++ {
 			held[s] += largest.held[id][s] / textCopies * snapshotCopies
 		}
@@ -235,7 +240,7 @@ func (l *Ledger) dropKeys(e *ledgerEntry) {
 		e.held[tenant] = s
 	}
 	l.add(e.held, +1)
-	e.keysLapse = time.Time{}
+	e.keys, e.keysLapse = 0, time.Time{}
 }
 
 // noteApplied keeps the ledger about right, and exact after a record that may free much.

@@ -116,3 +116,16 @@ func TestASequencerHasNoMoreRoomThanItsFullestPeer(t *testing.T) {
 		}
 	}
 }
+
+func TestKeysThatAreSpreadOverManyShardsWeighLess(t *testing.T) {
+	const budget = 64 << 20
+	for shards, want := range map[logtypes.Shard]int64{1: budget, spreadKeys: budget, 4 * spreadKeys: budget * 5 / 8} {
+		ledger := NewLedger(budget)
+		for s := range shards {
+			ledger.set(&ledgerEntry{shard: s}, map[TenantID]stocks{1: {StockKeys: budget / int64(shards)}}, time.Time{}, claimLoad{})
+		}
+		if got := ledger.share(1, StockKeys); got.All != want || got.Own != want {
+			t.Errorf("in %d shards they weigh %+v, want %d", shards, got, want)
+		}
+	}
+}

@@ -125,7 +125,7 @@ func TestANewClusterHasOneElectionForEachLog(t *testing.T) {
 			w.populate(4, 4)
 			s := script{world: w}
 			for _, h := range w.hosts {
-				h.diskLag = time.Duration(w.rng.IntN(150)) * ms
+				h.diskLag = time.Duration(w.rng.IntN(40)) * ms // slower ones outlast a campaign, which is then made again
 				w.boot(h)
 				s.runFor(700 * ms)
 			}
