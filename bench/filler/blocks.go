@@ -152,3 +152,9 @@ func (f *filler) save(ctx context.Context, key string, b *block.Block, level pla
 	}
 	return fmt.Errorf("%s: %w", key, err)
 }
+
+// Compact returns the blocks that a compactor would make of some batches.
+func Compact(batches []workload.Batch) ([]*block.Block, error) {
+	_, outputs, err := newMaker().merged(batches, false)
+	return outputs, err
+}
