@@ -27,7 +27,8 @@ import (
 type options struct {
 	Seed    uint64        `default:"1" help:"Decides the events."`
 	Rate    float64       `default:"100000" help:"Events a second, in one shard."`
-	Every   time.Duration `default:"10s" help:"The time in each block, which gets a piece. It divides a minute."`
+	Every   time.Duration `default:"10s" help:"The time in each block. It divides a minute."`
+	Blocks  int           `default:"2" help:"How many blocks make a piece of a minute."`
 	Minutes int           `default:"1" help:"How many to make, and then to merge into an hour."`
 	Profile string        `help:"Where to write a CPU profile."`
 }
@@ -144,10 +145,12 @@ func (o *options) run(ctx context.Context) error {
 	for some := range slices.Chunk(blocks, len(blocks)/o.Minutes) {
 		times := spanOf(start.Add(time.Duration(len(minutes))*time.Minute), time.Minute)
 		var pieces [][]byte
-		for _, b := range some {
-			rows, stored = rows+float64(b.Rows), stored+float64(b.Bytes)
+		for ofPiece := range slices.Chunk(some, o.Blocks) {
 			builder := summary.NewBuilder(set, times, perMinute, false)
-			m.do("pieces: rows", func() error { return builder.AddBlock(ctx, decodedOnce(b), times) })
+			for _, b := range ofPiece {
+				rows, stored = rows+float64(b.Rows), stored+float64(b.Bytes)
+				m.do("pieces: rows", func() error { return builder.AddBlock(ctx, decodedOnce(b), times) })
+			}
 			pieces = append(pieces, m.finish("pieces: writing", builder))
 		}
 		minute := m.merge(ctx, "minutes", summary.NewBuilder(set, times, perMinute, false), pieces)

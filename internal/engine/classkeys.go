@@ -2,7 +2,6 @@ package engine
 
 import (
 	"math"
-	"math/bits"
 	"slices"
 
 	"github.com/lanternwatch/shardlog/internal/base/value"
@@ -12,7 +11,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/sql"
 )
 
-// This file numbers a Tabulator's classes: a keyCoder numbers one key's values, and a classNode the pairs of such a number and a coarser class.
+// This file numbers the values of a Tabulator's keys.
 
 // Detail is how much of a field's values a ClassKey tells apart. Each tells all that the lower ones do.
 type Detail uint8
@@ -69,7 +68,6 @@ type keyCoder struct {
 
 	// codes are those of the rows of the chunk.
 	codes vector.PerRow
-	chunk int
 }
 
 func (c *keyCoder) overflows() bool { return len(c.values) > maxKeyValues || c.bytes > maxKeyBytes }
@@ -167,116 +165,3 @@ func (c *keyCoder) numberCells(s *vector.Scanner, rows vector.Selection) bool {
 	return true
 }
 
-// classNode numbers the classes of some keys. Tables whose first keys are the same share the nodes for those.
-type classNode struct {
-	// parent has all keys but the last, which is the coder's. A root has neither, and one class.
-	parent   *classNode
-	coder    *keyCoder
-	children []*classNode
-	// only is set in a root that takes just the rows with a value in that slot.
-	only *sql.Expr
-
-	// pairs has each class's number in the parent, and 32 bits lower its code.
-	pairs []uint64
-	// slots is an open hash table of those.
-	slots []classSlot
-
-	// rows are those of the chunk that the node takes, and classes are theirs.
-	rows    vector.Selection
-	classes vector.PerRow
-	chunk   int
-}
-
-type classSlot struct {
-	pair uint64
-	// class is one more than the pair's, or zero in an empty slot.
-	class uint32
-}
-
-func (n *classNode) len() int {
-	if n.parent == nil {
-		return 1
-	}
-	return len(n.pairs)
-}
-
-func (n *classNode) child(coder *keyCoder) *classNode {
-	at := slices.IndexFunc(n.children, func(c *classNode) bool { return c.coder == coder })
-	if at < 0 {
-		at, n.children = len(n.children), append(n.children, &classNode{parent: n, coder: coder})
-	}
-	return n.children[at]
-}
-
-func (n *classNode) overflows() bool {
-	return n.parent != nil && (n.coder.overflows() || n.parent.overflows())
-}
-
-// number sets the node's rows and classes for the chunk with some number, once. It reports whether the scan may go on.
-func (n *classNode) number(s *vector.Scanner, all vector.Selection, chunk int) bool {
-	switch {
-	case n.chunk == chunk:
-	case n.parent != nil:
-		if !n.parent.number(s, all, chunk) {
-			return false
-		}
-		n.rows = n.parent.rows
-		if c := n.coder; c.chunk != chunk && len(n.rows) > 0 {
-			taken := s.Taken
-			if !c.number(s, all) {
-				return false
-			}
-			c.chunk, s.Taken = chunk, taken
-		}
-		n.pair()
-	case n.only == nil:
-		n.rows = all
-	case !s.Load(n.only.Slots):
-		return false
-	default:
-		lacking := all
-		for _, column := range s.Fields[n.only.Slot].Parts() {
-			lacking = s.Without(lacking, s.Locate(column, lacking).Rows)
-		}
-		n.rows = s.Without(all, lacking)
-	}
-	n.chunk = chunk
-	return true
-}
-
-func (n *classNode) pair() {
-	n.reserve(len(n.pairs) + len(n.rows))
-	slots, mask, shift := n.slots, uint64(len(n.slots)-1), uint(64-bits.Len(uint(len(n.slots)-1)))%64
-	parents, codes := &n.parent.classes, &n.coder.codes
-	for _, r := range n.rows {
-		pair := uint64(parents[r%vector.ChunkRows])<<32 | uint64(codes[r%vector.ChunkRows])
-		at := pair * pairMixer >> shift
-		for slots[at].pair != pair && slots[at].class != 0 {
-			at = (at + 1) & mask
-		}
-		slot := &slots[at]
-		if slot.class == 0 {
-			n.pairs = append(n.pairs, pair)
-			*slot = classSlot{pair, uint32(len(n.pairs))}
-		}
-		n.classes[r%vector.ChunkRows] = slot.class - 1
-	}
-}
-
-const pairMixer = 0x9e3779b97f4a7c15
-
-// reserve keeps the table at most half full with so many classes.
-func (n *classNode) reserve(classes int) {
-	if 2*classes < len(n.slots) {
-		return
-	}
-	width := bits.Len(uint(classes)) + 1
-	n.slots = make([]classSlot, 1<<width)
-	for class, pair := range n.pairs {
-		at := pair * pairMixer >> (64 - width)
-		for n.slots[at].class != 0 {
-			at = (at + 1) % uint64(len(n.slots))
-		}
-		n.slots[at] = classSlot{pair, uint32(class + 1)}
-	}
-}

@@ -27,14 +27,15 @@ type Tabulation struct {
 	MaxClasses, MaxBytes int
 }
 
-// A Tabulator makes several tables of classes in one pass over events. It is for one goroutine at a time.
+// A Tabulator makes several tables of classes of the same events. It is for one goroutine at a time.
 type Tabulator struct {
 	Tables []*Table
 
 	env    agg.Env
 	coders []*keyCoder
-	roots  []*classNode
-	chunks int
+	root   classNode
+	// scans counts the blocks so far.
+	scans int
 }
 
 // A Table is one that a Tabulator is making.
@@ -52,13 +53,7 @@ func NewTabulator(orders []Tabulation) *Tabulator {
 	t.env = agg.Env{Plan: &sql.Plan{Grouped: true, Counted: true}, Dictionaries: new(dict.BySlot), State: new(agg.RowCounter)}
 	plan := t.env.Plan
 	for _, order := range orders {
-		table := &Table{Tabulation: order, node: t.root(order.Only)}
-		for _, key := range order.Keys {
-			table.node = table.node.child(t.coder(key, 0))
-		}
-		if order.Width != 0 {
-			table.node = table.node.child(t.coder(ClassKey{}, order.Width))
-		}
+		table := &Table{Tabulation: order, node: t.nodeOf(order)}
 		for _, m := range order.Measures {
 			const anyWarning = 1
 			plan.Aggs = append(plan.Aggs, &sql.Agg{Func: m.Func, Arg: t.withOwnSlots(m.Arg), Warn: anyWarning})
@@ -92,18 +87,24 @@ func (t *Tabulator) slot(field string) *sql.Expr {
 	return t.withOwnSlots(&sql.Expr{Op: sql.OpSlot, Name: field})
 }
 
-func (t *Tabulator) root(only string) *classNode {
-	for _, root := range t.roots {
-		if root.only == nil && only == "" || root.only != nil && root.only.Name == only {
-			return root
-		}
+// nodeOf returns the node with a table's classes. Events are left out only past the nodes that earlier tables have anyway.
+func (t *Tabulator) nodeOf(order Tabulation) *classNode {
+	coders := sql.Map(order.Keys, func(key ClassKey) *keyCoder { return t.coder(key, 0) })
+	if order.Width != 0 {
+		coders = append(coders, t.coder(ClassKey{}, order.Width))
 	}
-	root := new(classNode)
-	if only != "" {
-		root.only = t.slot(only)
+	n := &t.root
+	for ; len(coders) > 0 && n.find(coders[0], "") != nil; coders = coders[1:] {
+		n = n.find(coders[0], "")
 	}
-	t.roots = append(t.roots, root)
-	return root
+	if order.Only != "" {
+		n = n.child(nil, t.slot(order.Only))
+	}
+	for _, coder := range coders {
+		n = n.child(coder, nil)
+	}
+	n.users++
+	return n
 }
 
 func (t *Tabulator) coder(key ClassKey, width int64) *keyCoder {
@@ -154,16 +155,26 @@ func (t *Tabulator) scan(ctx context.Context, b Block, within sql.Range, tables 
 			}
 		}
 	}
-	s.EachChunk(nil, false, func(rows vector.Selection) bool {
-		t.chunks++
-		for _, table := range tables {
-			if table.node != nil && table.node.number(s, rows, t.chunks) {
+	// A table has the whole block to itself, since the states of all together are far larger than a processor's cache.
+	t.scans++
+	defer t.root.release()
+	for _, table := range tables {
+		if table.node == nil || s.Err != nil {
+			continue
+		}
+		pass := classPass{Scanner: s, scan: t.scans, shares: len(tables) > 1}
+		s.EachChunk(nil, false, func(rows vector.Selection) bool {
+			pass.all = rows
+			if table.node.number(&pass) {
 				table.add(s, standIn)
 			}
+			s.Err = cmp.Or(s.Err, t.env.Err)
+			return s.Err == nil && table.node != nil
+		})
+		if table.node != nil {
+			table.node.noteNumbered(&pass)
 		}
-		s.Err = cmp.Or(s.Err, t.env.Err)
-		return s.Err == nil
-	})
+	}
 	return s.Err
 }
 
@@ -231,6 +242,9 @@ func (table *Table) EncodeKeys() ([]byte, error) {
 	classes := table.used()
 	times := slices.Repeat([]int64{table.Start}, len(classes))
 	for n := table.node; n.parent != nil; n = n.parent {
+		if n.coder == nil {
+			continue
+		}
 		var field *block.Field
 		if n.coder.width == 0 {
 			var err error

@@ -24,7 +24,7 @@ const (
 	// The learned tables measure so many fields of numbers, of which the first get histograms too.
 	measuredFields, rankedFields = 3, 2
 	// So many further fields get a table beside the base: for all events, and for only those that have the field.
-	wholeSides, sparseSides = 3, 6
+	wholeSides, sparseSides = 2, 3
 	// learnedCost is the Cost that the learned tables may have. It leaves room for those that queries ask for.
 	learnedCost = 260
 )
@@ -216,11 +216,14 @@ func Learn(ctx context.Context, sample engine.Block, hurry bool) (Set, error) {
 		for _, k := range base {
 			set = append(set, Spec{Keys: Keys{k}, Measures: counted})
 		}
-		set = append(set, Spec{Keys: base, Measures: counted})
+		if hurry {
+			set = append(set, Spec{Keys: base, Measures: counted})
+		}
 	}
-	for _, p := range sides {
+	// Extremes are dear in a table with few events to a class, so they wait for a wish.
+	for _, p := range sides[min(len(sides), wholeSides):] {
 		if !p.isCommon() {
-			set = append(set, Spec{Keys: base.with(p.key()), Only: p.name, Measures: plain})
+			set = append(set, Spec{Keys: base.with(p.key()), Only: p.name, Measures: measures(numbers, sql.AggSum)})
 		}
 	}
 

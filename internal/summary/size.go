@@ -16,7 +16,7 @@ const (
 	// mostClasses and mostMeasureBytes bound the memory that making one takes.
 	mostClasses, mostMeasureBytes = 1 << 20, 96 << 20
 	// A table gets finer cells than any query has asked for while that takes spareBytes an event.
-	spareBytes = 0.1
+	spareBytes = 0.04
 	// mostCells is how many a table has at most.
 	mostCells = 60
 )

@@ -13,7 +13,7 @@ import (
 
 // Time is divided into cells: days, their hours, and their minutes. Rows are read once, for the finest cell
 // that has enough of them, and a cell that is over is merged from those inside it. Rows that come to a cell in bulk
-// get a further summary of it, a piece. Those that trickle in late are folded in at growing intervals.
+// get a further summary of it, a piece. Those that trickle in late are folded in once they stop coming.
 // journal/keeping-summaries.md has the reasons for the figures.
 
 // SummaryPolicy says which summaries a dataset has, and when they are made.
@@ -22,8 +22,9 @@ type SummaryPolicy struct {
 	Widths []time.Duration
 	// FinestLast is how long after their end the finest cells are kept.
 	FinestLast time.Duration
-	// A dataset has no summaries until it has DatasetRows in a shard, nor does a cell with fewer than CellRows.
-	DatasetRows, CellRows uint64
+	// A dataset has no summaries until it has DatasetRows, nor does a cell with fewer than CellRows in a shard.
+	// The finest cells need FinestRows: they are many, and a summary of few rows is nearly as large as they are.
+	DatasetRows, CellRows, FinestRows uint64
 	// ListRows is the size from which a block is summarized. Smaller ones will be merged with rows that a summary lacks, which would drop it.
 	ListRows uint32
 	// PieceRows is how many new rows get a summary without waiting for their cell to end. JobRows is the most that one job reads.
@@ -38,12 +39,12 @@ type SummaryPolicy struct {
 var (
 	DefaultSummaries = SummaryPolicy{
 		Widths: []time.Duration{day, time.Hour, time.Minute}, FinestLast: 150 * time.Minute,
-		DatasetRows: 4 << 20, CellRows: 2 * KeepRows, ListRows: KeepRows, PieceRows: MaxRows / 2, JobRows: 32 * MaxRows,
+		DatasetRows: 8 * MaxRows, CellRows: 2 * KeepRows, FinestRows: MaxRows, ListRows: KeepRows, PieceRows: MaxRows * 3 / 2, JobRows: 32 * MaxRows,
 		Quiet: 15 * time.Second, RemovedShare: 100,
 	}
 	HurriedSummaries = SummaryPolicy{
 		Widths: []time.Duration{day, time.Hour, time.Minute, 10 * time.Second}, FinestLast: 40 * time.Second,
-		DatasetRows: 2000, CellRows: 200, ListRows: 100, PieceRows: 500, JobRows: MaxRows,
+		DatasetRows: 2000, CellRows: 200, FinestRows: 200, ListRows: 100, PieceRows: 500, JobRows: MaxRows,
 		Quiet: time.Second, RemovedShare: 2,
 	}
 )
@@ -51,10 +52,9 @@ var (
 const (
 	// maxPieces is how many summaries a cell has before they are merged, whether or not it has ended.
 	maxPieces = 12
-	// Rows that a cell lacks are folded in soon if they are one in bulkShare of its rows, and at some time if one in lateShare.
-	bulkShare, lateShare = 8, 512
-	// After a fold, a cell waits until its end is lateBackoff times as long ago.
-	lateBackoff = 3
+	// Rows that a cell lacks are merged in at once if they are one in bulkShare of its rows, soon if one in
+	// manyLateShare, and once they stop coming if one in fewLateShare.
+	bulkShare, manyLateShare, fewLateShare = 8, 32, 512
 	// maxCellsOfBlock is the most cells that a block is counted in. Its rows can't be dense in more.
 	maxCellsOfBlock = 64
 	// maxRemovedRows is more than a summary's removals may have, whatever its size.
@@ -89,7 +89,7 @@ func (p *SummaryPolicy) Sample(d *shard.Dataset) (sample *shard.Block) {
 			sample = b
 		}
 	}
-	if rows < p.DatasetRows && len(d.SummarySets) == 0 {
+	if rows*uint64(max(d.Route.To, 1)) < p.DatasetRows && len(d.SummarySets) == 0 {
 		return nil
 	}
 	return sample
@@ -238,7 +238,11 @@ func (p *summaryPlanner) deserves(c *cell) bool {
 	// Each expiry drops the summary that it cuts, so that is made again only if the next one will have passed it.
 	retention := p.dataset.Settings.RetentionInForce()
 	isCut := c.times.From < p.dataset.Expiry.Before && retention != 0 && p.Widths[c.tier] > retention/100+time.Minute
-	return c.rows >= p.CellRows && c.times.From >= 0 && !isCut && !p.hasAged(c)
+	least := p.CellRows
+	if c.tier == len(p.Widths)-1 {
+		least = p.FinestRows
+	}
+	return max(c.rows, p.expectedRows(c)) >= least && c.times.From >= 0 && !isCut && !p.hasAged(c)
 }
 
 func (p *summaryPlanner) hasAged(c *cell) bool {
@@ -359,14 +363,18 @@ func (p *summaryPlanner) isOverdue(c *cell, lacked lack) bool {
 	return lacked.rows >= p.CellRows && p.now >= lacked.first.Add(4*p.Quiet) && (p.now >= c.times.To || p.Widths[c.tier] > 4*p.Quiet)
 }
 
-// isFoldDue reports whether to fold in rows that are too few to hurry for.
+// isFoldDue reports whether to fold in rows that are too few to hurry for. A fold costs as much as merging the
+// whole cell, so it waits until they have stopped coming, or are many.
 func (p *summaryPlanner) isFoldDue(c *cell, lacked lack) bool {
-	if len(c.own) == 0 || p.now < c.times.To || lacked.rows <= max(c.rows/lateShare, p.CellRows/32) {
+	if len(c.own) == 0 || p.now < c.times.To || lacked.rows <= max(c.rows/fewLateShare, p.CellRows/4) {
 		return false
 	}
-	made := c.own[len(c.own)-1].Added
-	age := min(time.Duration(made-c.times.To), p.Widths[c.tier]*30) // History that was filled in is old from the start.
-	return p.now >= made.Add(max(p.Quiet, age*(lateBackoff-1)))
+	if lacked.rows > c.rows/manyLateShare {
+		return p.now >= c.own[len(c.own)-1].Added.Add(4*p.Quiet)
+	}
+	// Blocks of late rows come the more seldom, the later those are.
+	pause := max(8*p.Quiet, min(time.Duration(lacked.last-c.times.To)/4, p.Widths[c.tier]*8))
+	return p.now >= lacked.last.Add(pause)
 }
 
 // expectedRows projects the rate of a cell that has not ended.

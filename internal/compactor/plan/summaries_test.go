@@ -139,7 +139,8 @@ func TestAStreamIsSummarizedOnceAndSoon(t *testing.T) {
 		mostScanned uint64
 	}{
 		{100_000, 10 * time.Second, 4 * time.Hour, 3_500_000},
-		{5000, 40 * time.Second, 4 * time.Hour, 700_000},
+		{20_000, 10 * time.Second, 4 * time.Hour, 3_000_000},
+		{5000, 40 * time.Second, 4 * time.Hour, 2_000_000},
 		{300, 4 * time.Minute, 26 * time.Hour, 300_000},
 	} {
 		t.Run(fmt.Sprint(c.rate), func(t *testing.T) {
@@ -161,7 +162,7 @@ func TestAStreamIsSummarizedOnceAndSoon(t *testing.T) {
 				}
 			}
 			t.Logf("read %.2f and merged %.2f times, with %d summaries and at most %d rows to scan", float64(r.read)/float64(r.saved), float64(r.merged)/float64(r.saved), len(r.dataset().Summaries), most)
-			if r.read > r.saved+r.saved/50 || r.merged > 6*r.saved || most > c.mostScanned {
+			if r.read > r.saved+r.saved/50 || r.merged > 4*r.saved || most > c.mostScanned {
 				t.Errorf("of %d rows, %d were read and %d merged, and %d had to be scanned", r.saved, r.read, r.merged, most)
 			}
 			if hours := int(c.length.Hours()); r.countOf(time.Hour) < hours-1 || r.countOf(day) < hours/24 || r.countOf(time.Minute) > 170 {
