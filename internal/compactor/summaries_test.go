@@ -224,7 +224,7 @@ func TestSummariesStayTrueToTheirBlocks(t *testing.T) {
 				}
 				removed += s.check()
 			}
-			time.Sleep(5 * time.Second)
+			time.Sleep(time.Minute) // Late rows are folded in once they have stopped coming.
 			s.check()
 			s.requireCovered()
 			if removed == 0 {

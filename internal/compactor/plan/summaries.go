@@ -61,10 +61,10 @@ const (
 	maxRemovedRows = MaxRows
 )
 
-// Lists reports whether a block is worth summarizing.
+// Lists reports whether a block is worth summarizing. Samples are left to scans, which remove their repeats.
 func (p *SummaryPolicy) Lists(b *shard.Block) bool {
 	level := Level(b.Level)
-	return level != 0 && (b.Rows >= p.ListRows || b.Bytes >= keepBytes || level.isFull() || level.IsRegrouped() && b.Rows >= keepBucketRows)
+	return level != 0 && !b.IsSamples() && (b.Rows >= p.ListRows || b.Bytes >= keepBytes || level.isFull() || level.IsRegrouped() && b.Rows >= keepBucketRows)
 }
 
 // Sample returns the block to learn a dataset's tables from, or nil if the dataset is too small to have any.
