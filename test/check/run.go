@@ -148,6 +148,9 @@ func (c *runCommand) checkErasure(cluster *nemesis.Cluster, d *drive.Driver) {
 	began := time.Now()
 	var hidden sync.WaitGroup
 	hidden.Go(func() { d.CheckHiddenErased(c.Hurry, cluster.Search) })
+	if slices.Contains(c.Also, history.Summaries) {
+		hidden.Go(func() { d.CheckSummariesErased(cluster.Search) })
+	}
 	d.CheckErased(drive.ErasureBounds(c.Hurry), cluster.Search)
 	hidden.Wait()
 	fmt.Println("waited", time.Since(began).Round(time.Second), "for erasure")

@@ -165,6 +165,9 @@ func (d *Driver) readers(l *lane) []client {
 	for rule, w := range l.Watches {
 		all = append(all, client{period: w.Every, limit: 2, act: d.watch(rule), regular: true})
 	}
+	if l.Standard != nil && slices.Contains(d.cfg.Also, history.Summaries) {
+		all = append(all, sometimes(500*time.Millisecond, 8, d.readHistory), sometimes(time.Second, 2, d.explain))
+	}
 	if l.index == 0 {
 		all = append(all, sometimes(time.Second, 8, d.tryToken))
 	}

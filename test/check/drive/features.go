@@ -32,6 +32,9 @@ func (d *Driver) featureClients(l *lane, withWriters bool) (clients []client) {
 	add(withWriters && l.Has(history.Sources), 300*time.Millisecond, 16, d.extendSource)
 	add(withWriters && l.Has(history.Replacements), 1500*time.Millisecond, 3, d.replace)
 	add(l.Has(history.Replacements), 100*time.Millisecond, 16, d.read)
+	if l.Has(history.Summaries) {
+		clients = append(clients, d.summaryClients(withWriters)...)
+	}
 	if l.Has(history.Marks) {
 		clients = append(clients, d.resendingClients(withWriters)...)
 	}

@@ -12,10 +12,14 @@ const (
 	Sources      = "sources"      // senders that race for the same offsets
 	Replacements = "replacements" // of all events, beside batches and each other
 	Marks        = "marks"        // events with ids and keyed requests that come again, however late
+	Summaries    = "summaries"    // aggregations that summaries answer, with derived fields and weights
 )
 
 // Features lists them all.
-var Features = []string{Search, Derived, Weights, Tails, Sources, Replacements, Marks}
+var Features = []string{Search, Derived, Weights, Tails, Sources, Replacements, Marks, Summaries}
+
+// FromSummaries is the Message of an Explain that was told of summaries.
+const FromSummaries = "from summaries"
 
 // A Page is one call of a tail, and its reply. The first that succeeds has no cursor, and so begins the tail.
 type Page struct {

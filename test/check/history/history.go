@@ -42,10 +42,11 @@ const (
 	Read      Kind = "read"
 	Configure Kind = "configure"
 	Describe  Kind = "describe"
-	Define    Kind = "define" // puts the definitions whose edition is in ID
-	Tail      Kind = "tail"   // one call of the tail in ID
-	Locate    Kind = "locate" // asks where a source goes on
-	Resending Kind = "resend" // a call of the feature Marks
+	Define    Kind = "define"  // puts the definitions whose edition is in ID
+	Tail      Kind = "tail"    // one call of the tail in ID
+	Locate    Kind = "locate"  // asks where a source goes on
+	Resending Kind = "resend"  // a call of the feature Marks
+	Explain   Kind = "explain" // asks whether summaries would answer the Query
 	Admin     Kind = "admin"
 	Visit     Kind = "visit"  // a call by or about a tenant that comes and goes
 	Alert     Kind = "alert"  // anything about the tenant that has alert rules

@@ -22,6 +22,8 @@ func (v *Verdict) checkFeatures(d *dataset) {
 			v.checkReplacements(d)
 		case history.Marks:
 			v.checkMarks()
+		case history.Summaries:
+			v.requireSummaries()
 		}
 	}
 }

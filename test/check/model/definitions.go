@@ -46,6 +46,10 @@ func (d *Dataset) Definitions(edition int) map[string]any {
 
 // measuredSQL has a tally's three columns, and then the two of Measure.
 func (d *Dataset) measuredSQL(q *history.Query, where string) string {
+	if d.Has(history.Summaries) && q.Measure == history.Weights { // No table has sum(DISTINCT).
+		const byEvent = "SELECT batch, mask, count(*) AS n, sum(tag) AS tags FROM %s WHERE %s GROUP BY 1, 2"
+		return fmt.Sprintf("SELECT batch, count(*), sum(mask), sum(n), sum(tags) FROM ("+byEvent+") e GROUP BY 1", d.Name, where)
+	}
 	columns := map[string]string{
 		history.Derived: "count(*), sum(mask), sum(moved), count(*) FILTER (WHERE third)",
 		history.Weights: "count(DISTINCT mask), sum(DISTINCT mask), count(*), sum(tag)",

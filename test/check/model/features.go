@@ -21,6 +21,12 @@ func featureDatasets(seed int, also []string) (named []*Dataset) {
 			named = append(named, d)
 		}
 	}
+	if slices.Contains(also, history.Summaries) {
+		named = append(named, &Dataset{
+			Tenant: fmt.Sprintf("c%d", seed), Name: "summed", Partitions: 1, Resizes: true, Annotated: true,
+			Features: []string{history.Summaries, history.Derived, history.Weights},
+		})
+	}
 	return named
 }
 

@@ -184,6 +184,7 @@ var counted = []string{
 	"compaction_clustered_blocks_total", "compaction_regrouped_blocks_total", "compaction_missed_blocks_total",
 	"summaries_total", "compaction_corrected_summaries_total", "compaction_removed_rows_total", "query_summaries_read_total",
 	"checkpoints_total", "receipt_files_total", "log_trimmed_records_total", "blobs_collected_total",
+	"query_summaries_removed_rows_total", "query_summary_answers_total",
 	"readers_evicted_total", "log_elections_total", "log_damage_total", "blob_repaired_copies_total", "query_blocks_cached_total",
 	"query_view_events_total", "log_disagreements_total", "query_shortcuts_total", "query_pruning_retries_total",
 	"ingest_lookups_total", "ingest_ticked_batches_total", "shards_moved_total", "query_dictionary_compactions_total", "query_passes_total", "query_spread_chunks_total", "query_restarts_total",
