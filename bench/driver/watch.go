@@ -13,7 +13,7 @@ import (
 
 // watchUsage reads every node's metrics, less often the more nodes there are.
 func (d *driver) watchUsage(ctx context.Context) {
-	meter := cluster.NewMeter(d.client, report.MetricLogRecords, report.MetricBlobs, report.MetricSlices, report.MetricBlobBytes,
+	meter := cluster.NewMeter(d.client, report.MetricLogRecords, report.MetricBlobs, report.MetricSlices, report.MetricSummaries, report.MetricBlobBytes,
 		report.MetricCompactions, report.MetricCheckpoints, report.MetricTrimmed, report.MetricCollected, report.MetricCrossZone,
 		report.MetricRewritten, report.MetricElections)
 	gap := min(2+len(d.client.Cluster.Nodes)/20, 20)

@@ -25,7 +25,7 @@ func (r *Result) judgeLevels() []Verdict {
 		blocks = append(blocks, float64(level.Blocks))
 		sums := r.usageAt(i * r.Plan.LevelGap()).Sums
 		if blobs, ok := sums[MetricBlobs]; ok {
-			uncollected = append(uncollected, max(0, blobs/float64(max(1, r.Plan.Copies))-float64(level.Blocks)-sums[MetricSlices]))
+			uncollected = append(uncollected, max(0, blobs/float64(max(1, r.Plan.Copies))-float64(level.Blocks)-sums[MetricSlices]-sums[MetricSummaries]))
 		}
 	}
 	for _, u := range r.Usage {

@@ -58,6 +58,7 @@ const (
 	MetricLogRecords  = "shardlog_log_retained_records"
 	MetricBlobs       = "shardlog_blob_objects"
 	MetricSlices      = "shardlog_live_slices"
+	MetricSummaries   = "shardlog_live_summary_blobs"
 	MetricBlobBytes   = "shardlog_blob_bytes"
 	MetricCompactions = "shardlog_compactions_total"
 	MetricCheckpoints = "shardlog_checkpoints_total"
