@@ -124,7 +124,7 @@ func (k *keeper) run(ctx context.Context, work *sync.WaitGroup) {
 		case <-ticker.C:
 		case <-k.freed:
 		}
-		if !k.cfg.Summaries || k.client.ClusterVersion() < version.V4 {
+		if k.client.ClusterVersion() < version.V4 {
 			continue
 		}
 		for _, s := range k.takeDue() {

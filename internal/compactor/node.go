@@ -64,9 +64,6 @@ type Config struct {
 	Helpers *remotesearch.Client
 	// Yield, if set, makes the calling thread nicer by some steps, for good.
 	Yield func(steps int)
-	// Summaries has large datasets' summaries kept, which let a new dashboard open without a scan. It is off until the
-	// fault checker has gone through them: see journal/keeping-summaries.md.
-	Summaries bool
 	// ClusterVersion is as in writer.Config.
 	ClusterVersion func() version.Cluster
 	Hurry          bool
@@ -143,6 +140,7 @@ func New(cfg Config, logger *slog.Logger, reg prometheus.Registerer) *Node {
 		n.policy, n.helpedRows = plan.Hurry, hurriedHelpedRows
 	}
 	n.policy.JobBytes, n.policy.Regroup.FieldOf = cfg.MemoryBytes, fieldOfDelete
+	n.policy.Summaries.Shards = cfg.Layout.Shards
 	n.keys.all, n.buckets.most = map[shard.DatasetID]keyChoice{}, int(cfg.MemoryBytes/16/knownBucketBytes)
 	n.keeper = newKeeper(n)
 	n.metrics = newMetrics(reg, n.keeper.stock)

@@ -46,7 +46,7 @@ func newSummarized(t *testing.T, seed uint64) *summarized {
 	layout := shard.Layout{Shards: 1}
 	s := &summarized{T: t, rng: rand.New(rand.NewPCG(seed, 0)), store: blobtest.NewStore(), stop: func() {}, decoded: map[shard.BlobID][]block.Row{}}
 	logs := logtest.New(func(at logtypes.Shard) log.Machine { return shard.NewMachine(layout, at) })
-	s.cfg = Config{Name: "c", Members: []worker.Member{{Name: "c"}}, Log: logs, Blobs: s.store, Layout: layout, Hurry: true, Summaries: true, Processors: 2}
+	s.cfg = Config{Name: "c", Members: []worker.Member{{Name: "c"}}, Log: logs, Blobs: s.store, Layout: layout, Hurry: true, Processors: 2}
 	s.client = dataset.New(writer.New(writer.Config{Log: logs, Blobs: s.store, Layout: layout, KeyWindow: time.Hour}))
 	s.client.Search = dataset.SearchPolicy{Wait: 5 * time.Second, MaxWait: 5 * time.Second, Gap: time.Second}
 	return s

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"net"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
@@ -248,7 +247,7 @@ func (n *node) beCompactor() error {
 		Name: n.self.Name, Members: compactorMembers.founders(n.file), Log: n.log, Blobs: blobs, Layout: n.layout(),
 		MemoryBytes: n.memory / 2, // the other half is for shard state, and for garbage
 		Hurry:       n.file.Hurry, Now: n.clock.Estimate, Clock: n.clock,
-		ClusterVersion: n.view.ClusterVersion, Summaries: os.Getenv("SHARDLOG_SUMMARIES") != "",
+		ClusterVersion: n.view.ClusterVersion,
 	}, n.logger, n.metrics)
 	n.add(role)
 	n.problems = append(n.problems, role.Problem)

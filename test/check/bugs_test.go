@@ -29,6 +29,7 @@ const (
 	calm  = "--faults=kill-sequencer --hold=1s --rest=8s --duration=25s --watch-rate=4000"
 	// lateResends lasts for several lives of a key.
 	lateResends = "--faults=kill --hold=1s --duration=80s --key-window=12s --also=marks"
+	summarized  = "--faults=kill --hold=1s --rest=3s --duration=40s --no-erasure --also=summaries"
 	// restarts leaves time for views to be saved, and then has them built again.
 	// Slices are also read to be merged, and by builds that the next restart cuts short. Only one that reached an answer was checked.
 	restarts = "--faults=kill-all,rolling-restart --hold=1s --rest=12s --duration=100s --watch-rate=10000" +
@@ -185,6 +186,11 @@ var plantedBugs = []plantedBug{
 		"v.Emptied = c.takeSettings(d, r.Settings)", "d.Settings = r.Settings", kills + " --also=replacements"},
 	{history.Replacements, "any change of settings after a replacement empties the dataset", "shard/replace.go",
 		"s.Generation > d.Settings.Generation, s", "s.Generation > 0, s", kills + " --also=replacements"},
+	{history.Exact, "a summary takes in the rows that its blocks are merged with", "shard/summaries.go", "; mixed || lostRows", "; mixed && false || lostRows", summarized},
+	{history.Exact, "a summary is made with deleted rows", "compactor/summarize.go", "in.Hidden = hidden", "_ = hidden", summarized},
+	{history.Exact, "a merged summary reads a second of its sources' rows again", "compactor/plan/summaries.go", "from = s.Times.To", "from = s.Times.To - 1e9", summarized},
+	{history.Exact, "a merged summary forgets its sources' removed rows", "compactor/summarize.go", "removed, err = joinRows(b.removed)", "_, err = joinRows(b.removed)", summarized},
+	{history.Exact, "a summary's correction misses a row of each block", "compactor/correct.go", "if position > s.Through && s.Times", "if i > 0 && position > s.Through && s.Times", summarized},
 	{history.NoGuess, "a log carries on from one stale replica", "log/core/restart.go",
 		"undamaged >= v.majority()", "undamaged > 0", kills + " --doom=log-majority-lost"},
 	{history.NoGuess, "a missing block is taken to be empty", "query/scan/run.go",

@@ -106,7 +106,7 @@ func testChecker(s setting) []step {
 		command("go", "run", checker, "--seed", "1", "--duration", "0s", "--hold", "1s", "--rate", "1000", "--shards", "6", "--nodes", "5,5,2,3,2,2",
 			"--faults", "cut-zone,kill-zone", "--binary", shardlog.path(s)),
 		command("go", "run", checker, "--seed", "1", "--duration", "80s", "--hold", "1s", "--rate", "1000", "--shards", "6", "--nodes", "3,3,2,2,2,1",
-			"--faults", "kill,kill-sequencer,pause", "--key-window", "12s", "--also", "marks", "--binary", shardlog.path(s))}
+			"--faults", "kill,kill-sequencer,pause", "--key-window", "12s", "--also", "marks,summaries", "--binary", shardlog.path(s))}
 }
 
 // With the default timers it takes minutes for logs to be trimmed and blobs collected, and erasure takes too long to wait for.

@@ -22,8 +22,11 @@ type SummaryPolicy struct {
 	Widths []time.Duration
 	// FinestLast is how long after their end the finest cells are kept.
 	FinestLast time.Duration
+	// Shards is how many the cluster has.
+	Shards uint32
 	// A dataset has no summaries until it has DatasetRows, nor does a cell with fewer than CellRows in a shard.
 	// The finest cells need FinestRows: they are many, and a summary of few rows is nearly as large as they are.
+	// A query waits for the scans of all shards, so DatasetRows, FinestRows and PieceRows count the rows of them all.
 	DatasetRows, CellRows, FinestRows uint64
 	// ListRows is the size from which a block is summarized. Smaller ones will be merged with rows that a summary lacks, which would drop it.
 	ListRows uint32
@@ -67,6 +70,11 @@ func (p *SummaryPolicy) Lists(b *shard.Block) bool {
 	return level != 0 && !b.IsSamples() && (b.Rows >= p.ListRows || b.Bytes >= keepBytes || level.isFull() || level.IsRegrouped() && b.Rows >= keepBucketRows)
 }
 
+// inShard returns one shard's part of so many of a dataset's rows, or the least that is worth the work.
+func (p *SummaryPolicy) inShard(d *shard.Dataset, rows, least uint64) uint64 {
+	return max(rows/uint64(max(min(uint32(d.Route.To), p.Shards), 1)), least)
+}
+
 // Sample returns the block to learn a dataset's tables from, or nil if the dataset is too small to have any.
 func (p *SummaryPolicy) Sample(d *shard.Dataset) (sample *shard.Block) {
 	// A bucket has only some of a field's values, and rows that came late may be unlike the others.
@@ -89,7 +97,7 @@ func (p *SummaryPolicy) Sample(d *shard.Dataset) (sample *shard.Block) {
 			sample = b
 		}
 	}
-	if rows*uint64(max(d.Route.To, 1)) < p.DatasetRows && len(d.SummarySets) == 0 {
+	if rows < p.inShard(d, p.DatasetRows, p.CellRows) && len(d.SummarySets) == 0 {
 		return nil
 	}
 	return sample
@@ -240,7 +248,7 @@ func (p *summaryPlanner) deserves(c *cell) bool {
 	isCut := c.times.From < p.dataset.Expiry.Before && retention != 0 && p.Widths[c.tier] > retention/100+time.Minute
 	least := p.CellRows
 	if c.tier == len(p.Widths)-1 {
-		least = p.FinestRows
+		least = p.inShard(p.dataset, p.FinestRows, p.CellRows)
 	}
 	return max(c.rows, p.expectedRows(c)) >= least && c.times.From >= 0 && !isCut && !p.hasAged(c)
 }
@@ -336,13 +344,13 @@ func (p *summaryPlanner) planCell(c *cell) (isBusy bool) {
 		job.Sources, rest = p.withFiner(c, job.Sources)
 	}
 	hasEnded := p.now >= c.times.To
-	isQuiet := hasEnded && p.now >= max(lacked.last, c.times.To).Add(p.Quiet)
+	isQuiet := hasEnded && (p.now >= max(lacked.last, c.times.To).Add(p.Quiet) || p.wasJustPassed(c))
 	if p.now < c.times.To.Add(p.FinestLast) && p.now < lacked.last.Add(4*p.Quiet) {
 		job.Due = lacked.first
 	}
 
 	switch onlyOwn := len(job.Sources) == 0 || job.Sources[0].Times == c.times && len(job.Sources) == len(c.own); {
-	case rest.rows > p.JobRows || onlyOwn && !isQuiet && rest.rows >= p.PieceRows && len(c.own) < maxPieces:
+	case rest.rows > p.JobRows || onlyOwn && !isQuiet && rest.rows >= p.inShard(p.dataset, p.PieceRows, uint64(p.ListRows)) && len(c.own) < maxPieces:
 		// A piece has blocks that no other summary of the cell lists, and takes the place only of spent ones.
 		job.Sources, job.Blocks = nil, p.firstJobOf(rest.blocks, c)
 		if !isSpent {
@@ -356,6 +364,13 @@ func (p *summaryPlanner) planCell(c *cell) (isBusy bool) {
 	}
 	p.plan.Filled = p.plan.Filled && !(inBulk && isQuiet)
 	return isSpent || hasEnded && (inBulk || len(c.own) > 1)
+}
+
+// wasJustPassed reports whether punctual rows have gone past the end of a cell that has just ended. Only late ones will follow.
+func (p *summaryPlanner) wasJustPassed(c *cell) bool {
+	return p.now < c.times.To.Add(4*p.Quiet) && slices.ContainsFunc(c.blocks, func(b *shard.Block) bool {
+		return Level(b.Level).lane() == Main && b.MaxTime >= c.times.To.Add(coreSlack)
+	})
 }
 
 // isOverdue is for a cell that is never quiet: it is still open, or blocks keep coming.

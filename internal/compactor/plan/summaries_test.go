@@ -195,6 +195,18 @@ func TestHistoryIsReadOnceAndLatestFirst(t *testing.T) {
 	}
 }
 
+// A wide dataset has few rows in each shard, but its queries wait for the scans of all.
+func TestAWideDatasetsShardsAreSummarizedSooner(t *testing.T) {
+	r, p := newSummaryRun(t), DefaultSummaries
+	r.now = r.now.Add(40 * time.Second)
+	r.save(Main, 200_000, midnight, r.now)
+	d := r.dataset()
+	d.Route.To, p.Shards = 64, 64
+	if jobs := p.Plan(d, new(shard.SummarySet), r.now).Jobs; p.Sample(d) == nil || len(jobs) != 1 || jobs[0].Times.To != midnight.Add(time.Minute) {
+		t.Errorf("its jobs are %+v", jobs)
+	}
+}
+
 func TestASmallDatasetHasNoSummaries(t *testing.T) {
 	r := newSummaryRun(t)
 	for hour := range time.Duration(30) {
