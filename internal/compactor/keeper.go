@@ -25,12 +25,12 @@ const (
 	// A shard is looked at again after summaryPoll, or sooner if it has changed. Looks take at most one in lookShare of the time.
 	summaryPoll, lookShare = 2 * time.Second, 50
 	summaryTimeout         = 10 * time.Minute
-	// A job that has failed rests for restAfterSummary, and wishes that don't fit for restAfterWishes.
-	restAfterSummary, restAfterWishes = 10 * time.Second, 5 * time.Minute
+	// restAfterSummary follows a job that has failed.
+	restAfterSummary = 10 * time.Second
 	// builderBytes is what a job is taken to need.
 	builderBytes = 128 << 20
-	// maxParsed bounds the sets and wishes that are kept parsed.
-	maxParsed = 1 << 14
+	// maxRemembered bounds the specs that are kept parsed, and the wishes that were declined.
+	maxRemembered = 1 << 14
 )
 
 // A lane is jobs that share some slots, so that history which is being filled in holds up neither new rows nor deletes.
@@ -73,8 +73,9 @@ type keeper struct {
 	mu     sync.Mutex
 	shards map[logtypes.Shard]*keptShard
 	// free has each lane's free slots. resting has when a key may be taken again, which is zero while its job runs.
-	free    [laneCount]int
-	resting map[summaryKey]time.Time
+	free     [laneCount]int
+	resting  map[summaryKey]time.Time
+	declined map[declinedWish]time.Time
 }
 
 type keptShard struct {
@@ -168,7 +169,7 @@ func (k *keeper) noteLook(s logtypes.Shard, look *shardLook, took time.Duration)
 func (k *keeper) parse(spec string) summary.Set {
 	tables, known := k.parsed[spec]
 	if !known {
-		if k.parsed == nil || len(k.parsed) >= maxParsed {
+		if k.parsed == nil || len(k.parsed) >= maxRemembered {
 			k.parsed = map[string]summary.Set{}
 		}
 		if parsed, err := summary.ParseSet(spec); err == nil {
@@ -259,19 +260,28 @@ func (l *shardLook) atDataset(d *worker.Dataset, sample *shard.Block, now logtyp
 
 // chooseTables begins a job that adds a set, if one is wanted.
 func (l *shardLook) chooseTables(d *worker.Dataset, sample *shard.Block, sets []tableSet, all wishes, now logtypes.Time) {
-	learns := !slices.ContainsFunc(sets, func(set tableSet) bool { return set.Learned })
-	next, budget := l.nextWishes(&d.Dataset, sets, all, now)
-	if !learns && len(next) == 0 {
-		unserved := all.unservedBy(sets)
-		l.isWaiting = l.isWaiting || len(unserved) > 0 && !unserved.haveGathered(now)
+	if !slices.ContainsFunc(sets, func(set tableSet) bool { return set.Learned }) {
+		l.begin(d, summaryKey{kind: chooseKind}, latestLane, 0, func(ctx context.Context, t *task) error {
+			return t.addSet(ctx, sample, true, func(in engine.Block) (summary.Set, error) { return summary.Learn(ctx, in, l.cfg.Hurry) })
+		})
 		return
 	}
-	l.begin(d, summaryKey{kind: chooseKind}, latestLane, 0, func(ctx context.Context, t *task) error {
-		return t.addSet(ctx, sample, learns, func(in engine.Block) (summary.Set, error) {
-			if learns {
-				return summary.Learn(ctx, in, l.cfg.Hurry)
+	open := l.openWishes(l.view.Shard, d.ID, sets, all)
+	if len(open) == 0 || len(sets) == shard.MaxSummarySets || !l.hasRoomForBytes(&d.Dataset) {
+		return
+	}
+	if !open.haveGathered(now) {
+		l.isWaiting = true
+		return
+	}
+	next, budget := l.nextSet(&d.Dataset, sets, all, open, now)
+	l.begin(d, summaryKey{kind: chooseKind}, historyLane, math.MaxInt64, func(ctx context.Context, t *task) error {
+		return t.addSet(ctx, sample, false, func(in engine.Block) (summary.Set, error) {
+			tables, err := fitWithin(ctx, next, budget, in)
+			if err == nil {
+				l.decline(t.shard, d.ID, open.unservedBy([]tableSet{{tables: tables}}))
 			}
-			return fitWithin(ctx, next, budget, in)
+			return tables, err
 		})
 	})
 }
@@ -308,8 +318,6 @@ func (k *keeper) end(key summaryKey, in lane, err error) {
 	switch {
 	case err == nil || errors.Is(err, errRemoved):
 		rest = tick // A record that was void must not be tried again before this node has seen why.
-	case errors.Is(err, errNoRoomForWishes):
-		rest = restAfterWishes
 	case errors.Is(err, errTooManyRemoved):
 		rest = shard.AnnouncementLasts
 	case k.cfg.Hurry:

@@ -329,3 +329,32 @@ func TestNothingIsSummarizedBeforeVersion4(t *testing.T) {
 		}
 	})
 }
+
+func TestWishesThatDoNotPayAreLeftOut(t *testing.T) {
+	rows := make([]block.Row, 20_000)
+	for i := range rows {
+		rows[i] = block.Row{Time: int64(i), Fields: map[string]any{"id": fmt.Sprint(i), "few": i % 5, "some": i % 3001}}
+	}
+	data, err := block.Build(rows, block.Fast)
+	if err != nil {
+		t.Fatal(err)
+	}
+	sample, err := block.Open(data)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var all wishes
+	for _, field := range []string{"id", "some", "few"} {
+		all = append(all, wish{spec: field, table: summary.Set{{Keys: summary.Keys{{Field: field, Detail: engine.Values}}}}})
+	}
+	for budget, want := range map[float64]string{0: "id some few", 8: "id some", 1000: "id"} {
+		tables, err := fitWithin(t.Context(), all, budget, engine.Block{Header: sample.Header, Columns: sample})
+		var left []string
+		for _, w := range all.unservedBy([]tableSet{{tables: tables}}) {
+			left = append(left, w.spec)
+		}
+		if got := strings.Join(left, " "); err != nil || got != want {
+			t.Errorf("a budget of %v leaves out %q, want %q: %v", budget, got, want, err)
+		}
+	}
+}

@@ -1,8 +1,9 @@
 package compactor
 
 import (
+	"cmp"
 	"context"
-	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -22,14 +23,15 @@ const (
 	wishesGather, wishesGatherAtMost = time.Second, 5 * time.Second
 	// leastWishLife is how long a wish counts that was made only once. One that has been in use for longer counts for twice that time.
 	leastWishLife = 36 * time.Hour
-	// wishedCost bounds what the tables of all wishes take to build, in nanoseconds a row.
-	wishedCost = 250
+	// All of a dataset's tables may take busyCost nanoseconds a row to make, or quietCost if it had fewer than busyRows in the last hour.
+	// Those for wishes may always take leastWishedCost.
+	busyCost, quietCost, leastWishedCost = 300, 800, 50
+	busyRows                             = 20 << 20
+	// A wish that did not fit is not tried again for declinedFor.
+	declinedFor = 6 * time.Hour
 	// No set is added while the summaries that last take over one in bytesShare of what the blocks do, plus freeBytes.
 	bytesShare, freeBytes = 20, 256 << 20
 )
-
-// errNoRoomForWishes rests a dataset's wishes.
-var errNoRoomForWishes = errors.New("no further table fits in the budget")
 
 // A tableSet is a set with its tables, which are nil if this build can't make them.
 type tableSet struct {
@@ -42,6 +44,7 @@ type tableSet struct {
 type wishes []wish
 
 type wish struct {
+	spec  string
 	table summary.Set
 	made  logtypes.Time
 }
@@ -50,7 +53,7 @@ func (k *keeper) wishesOf(d *shard.Dataset, now logtypes.Time) (live wishes) {
 	for _, w := range slices.Backward(d.Wishes()) {
 		life := min(max(2*time.Duration(w.Used-w.Made), leastWishLife), shard.WishLasts)
 		if table := k.parse(w.Spec); table != nil && now < w.Used.Add(life) {
-			live = append(live, wish{table, w.Made})
+			live = append(live, wish{w.Spec, table, w.Made})
 		}
 	}
 	return live
@@ -81,22 +84,54 @@ func needless(sets []tableSet, all wishes) (ids []logtypes.Position) {
 	return ids
 }
 
-// nextWishes returns what a further set should serve, and what it may cost.
-func (k *keeper) nextWishes(d *shard.Dataset, sets []tableSet, all wishes, now logtypes.Time) (next wishes, budget float64) {
-	next = all.unservedBy(sets)
-	if !next.haveGathered(now) || len(sets) == shard.MaxSummarySets || !k.hasRoomForBytes(d) {
-		return nil, 0
+// A declinedWish is one that found no room among a dataset's tables in a shard.
+type declinedWish struct {
+	shard   logtypes.Shard
+	dataset shard.DatasetID
+	spec    string
+}
+
+// openWishes returns those that no set serves, and that have not been declined lately.
+func (k *keeper) openWishes(s logtypes.Shard, id shard.DatasetID, sets []tableSet, all wishes) wishes {
+	open := all.unservedBy(sets)
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return slices.DeleteFunc(open, func(w wish) bool { return time.Since(k.declined[declinedWish{s, id, w.spec}]) < declinedFor })
+}
+
+func (k *keeper) decline(s logtypes.Shard, id shard.DatasetID, declined wishes) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.declined == nil || len(k.declined) >= maxRemembered {
+		k.declined = map[declinedWish]time.Time{}
 	}
+	for _, w := range declined {
+		k.declined[declinedWish{s, id, w.spec}] = time.Now()
+	}
+}
+
+// nextSet returns what a further set should serve, and what it may cost. The last that there is room for takes over all wishes.
+func (k *keeper) nextSet(d *shard.Dataset, sets []tableSet, all, open wishes, now logtypes.Time) (next wishes, budget float64) {
 	if len(sets) == shard.MaxSummarySets-1 {
-		return all.unservedBy(slices.DeleteFunc(slices.Clone(sets), func(set tableSet) bool { return !set.Learned })), wishedCost
+		sets = slices.DeleteFunc(slices.Clone(sets), func(set tableSet) bool { return !set.Learned })
+		open = all.unservedBy(sets)
 	}
-	budget = wishedCost
+	if k.cfg.Hurry {
+		return open, math.Inf(1)
+	}
+	budget = quietCost
+	if k.policy.Summaries.HasHad(d, busyRows, shard.Interval{From: now.Add(-time.Hour), To: now}) {
+		budget = busyCost
+	}
+	var wished float64
 	for _, set := range sets {
-		if !set.Learned {
+		if set.Learned {
 			budget -= set.tables.Cost()
+		} else {
+			wished += set.tables.Cost()
 		}
 	}
-	return next, budget
+	return open, max(budget, leastWishedCost) - wished
 }
 
 func (k *keeper) hasRoomForBytes(d *shard.Dataset) bool {
@@ -124,11 +159,11 @@ func (t *task) addSet(ctx context.Context, sample *shard.Block, learned bool, ch
 		return err
 	}
 	var tables summary.Set
-	err = t.compute(ctx, source.TextBytes, func() (err error) {
+	err = t.yielding(ctx, source.TextBytes, func() (err error) {
 		tables, err = choose(in)
 		return err
 	})
-	if err != nil {
+	if err != nil || len(tables) == 0 && !learned {
 		return err
 	}
 	set := shard.SummarySet{Spec: tables.Encode(), Fields: tables.Fields(), Learned: learned}
@@ -136,17 +171,25 @@ func (t *task) addSet(ctx context.Context, sample *shard.Block, learned bool, ch
 	return err
 }
 
-// fitWithin returns tables for as many of the first wishes as fit in a budget.
-func fitWithin(ctx context.Context, all wishes, budget float64, sample engine.Block) (summary.Set, error) {
-	for ; len(all) > 0; all = all[:len(all)*2/3] {
-		var wanted summary.Set
-		for _, w := range all {
-			wanted = append(wanted, w.table...)
-		}
-		tables, err := summary.Fit(ctx, wanted, sample)
-		if err != nil || tables.Cost() <= budget && len(tables.Encode()) <= shard.MaxSetBytes/2 {
-			return tables, err
+// fitWithin returns the tables for some wishes that a budget has room for, those that serve most for their cost first.
+func fitWithin(ctx context.Context, all wishes, budget float64, sample engine.Block) (chosen summary.Set, _ error) {
+	if budget <= 0 {
+		return nil, nil
+	}
+	var wanted summary.Set
+	for _, w := range all {
+		wanted = append(wanted, w.table...)
+	}
+	tables, err := summary.Fit(ctx, wanted, sample)
+	costOfEach := func(table summary.Spec) float64 {
+		alone := summary.Set{table}
+		return alone.Cost() / float64(len(all)-len(all.unservedBy([]tableSet{{tables: alone}})))
+	}
+	slices.SortStableFunc(tables, func(a, b summary.Spec) int { return cmp.Compare(costOfEach(a), costOfEach(b)) })
+	for _, table := range tables {
+		if more := append(chosen, table); more.Cost() <= budget && len(more.Encode()) <= shard.MaxSetBytes/2 {
+			chosen = more
 		}
 	}
-	return nil, errNoRoomForWishes
+	return chosen, err
 }

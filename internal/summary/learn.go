@@ -26,7 +26,7 @@ const (
 	// So many further fields get a table beside the base: for all events, and for only those that have the field.
 	wholeSides, sparseSides = 2, 3
 	// learnedCost is the Cost that the learned tables may have. It leaves room for those that queries ask for.
-	learnedCost = 260
+	learnedCost = 250
 )
 
 // A sampler tries tables on a block.
@@ -234,7 +234,7 @@ func Learn(ctx context.Context, sample engine.Block, hurry bool) (Set, error) {
 	l.measure(set)
 	var kept Set
 	for _, s := range set {
-		if more := append(kept, s); hurry || s.size.classes <= mostClassesOf(s.size.events) && more.Cost() <= learnedCost {
+		if more := append(kept, s); hurry || more.Cost() <= learnedCost {
 			kept = more
 		}
 	}

@@ -92,23 +92,24 @@ func (s *Spec) widthIn(times sql.Range, events, least int64, hurry bool) int64 {
 	return length
 }
 
-// Cost guesses the nanoseconds for each event that making the tables takes.
-func (set Set) Cost() (total float64) {
-	const perKey, perClass = 2, 150
-	perMeasure := map[sql.AggFunc]float64{sql.AggApproxPercentile: 8, sql.AggApproxCountDistinct: 20}
+// Cost guesses the nanoseconds for each event that making the tables takes, with the writing and merging of their summaries.
+// It is infinite if one has too many classes to be worth making. bench/summaries sets the guess beside a measurement.
+func (set Set) Cost() float64 {
+	const perField, perTable, perKey, perByte = 3, 2, 0.5, 45
+	perMeasure := map[sql.AggFunc]float64{sql.AggApproxPercentile: 12, sql.AggApproxCountDistinct: 10}
+	total := perField * float64(len(set.Fields()))
 	for _, s := range set {
-		share, classes := 1.0, 0.0
-		if z := s.size; z.events > 0 {
-			share, classes = float64(z.taken)/float64(z.events), float64(z.classes)/float64(z.events)
+		share, bytes := 1.0, 0.0
+		if z := s.size; z.classes > mostClassesOf(z.events) {
+			return math.Inf(1)
+		} else if z.events > 0 {
+			share, bytes = float64(z.taken)/float64(z.events), float64(z.bytes)/float64(z.events)
 		}
-		if classes > 2.0/leastClassEvents {
-			continue // Builders skip it.
-		}
-		cost := 2 + perKey*float64(len(s.Keys))
+		cost := perTable + perKey*float64(len(s.Keys))
 		for _, m := range s.Measures {
 			cost += max(perMeasure[m.Func], 2.5) + float64(len(m.Formula))/2
 		}
-		total += share*cost + classes*perClass
+		total += share*cost + bytes*perByte
 	}
 	return total
 }

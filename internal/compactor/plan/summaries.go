@@ -75,6 +75,15 @@ func (p *SummaryPolicy) inShard(d *shard.Dataset, rows, least uint64) uint64 {
 	return max(rows/uint64(max(min(uint32(d.Route.To), p.Shards), 1)), least)
 }
 
+// HasHad reports whether a dataset has about so many rows in some times, to judge by one shard.
+func (p *SummaryPolicy) HasHad(d *shard.Dataset, rows uint64, times shard.Interval) bool {
+	var own uint64
+	for b := range d.BlocksBetween(int64(times.From), int64(times.To)-1) {
+		own += RowsIn(b, times)
+	}
+	return own >= p.inShard(d, rows, 1)
+}
+
 // Sample returns the block to learn a dataset's tables from, or nil if the dataset is too small to have any.
 func (p *SummaryPolicy) Sample(d *shard.Dataset) (sample *shard.Block) {
 	// A bucket has only some of a field's values, and rows that came late may be unlike the others.
