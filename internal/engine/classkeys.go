@@ -164,4 +164,3 @@ func (c *keyCoder) numberCells(s *vector.Scanner, rows vector.Selection) bool {
 	}
 	return true
 }
-

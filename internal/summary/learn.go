@@ -304,7 +304,8 @@ func (l *sampler) unites(a, b *Spec) (growth float64, pays bool) {
 	classes := func(s *Spec) float64 { return float64(l.sizeOf(s.Keys, s.Only).classes) }
 	smaller, larger := min(classes(a), classes(b)), max(classes(a), classes(b))
 	// Each of the smaller table's queries reads the whole of the new one, and each of its measures grows to that size.
-	most := max(8*smaller, fewClasses/2)
+	// Nor may a table that is worth making be lost in one that is not.
+	most := min(max(8*smaller, fewClasses/2), float64(mostClassesOf(int64(l.sample.Header.Rows))))
 	for _, s := range []*Spec{a, b} {
 		if slices.ContainsFunc(s.Measures, Measure.isSketch) {
 			most = min(most, 2*classes(s))
