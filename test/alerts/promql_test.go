@@ -1,6 +1,7 @@
 package alerts
 
 import (
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -133,4 +134,46 @@ func erasureOfSeries(t *testing.T, c *harness.Cluster, me tenant) {
 	me.must(err)
 	histories("firing plan=gold BOB, firing plan=gold ERASED, resolved plan=gold ERASED")
 	awaitErased(t, c, secret)
+}
+
+func TestARuleInPromQLIsUnknownWhileAShardIsMissing(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, "--shards", "8", "--no-restart", "--query", "1", "--blob", "1", "--replicas", "1")
+	// Only a tenant whose rule's log is on another node shows anything, and which those are is random.
+	var tenants []tenant
+	for i := range 24 {
+		me := newTenant(t, c, fmt.Sprint("t", i))
+		_, err := me.Configure(t.Context(), "metrics", client.Settings{Partitions: 8})
+		me.must(err)
+		me.scrape(c, "up", 1)
+		me.put(client.Rule{Name: "r", PromQL: "up == 0", Every: "1s"})
+		tenants = append(tenants, me)
+	}
+	for _, me := range tenants {
+		me.awaitState("r", "ok")
+	}
+	c.Node("log-3").Kill()
+
+	ctx, partial := t.Context(), make(chan tenant, len(tenants))
+	for _, me := range tenants {
+		go func() {
+			answer, err := me.Query(ctx, client.Query{SQL: "SELECT count(*) FROM metrics", AllowPartial: true})
+			if err == nil && answer.Partial {
+				if _, err := me.RuleHistory(ctx, "r"); err == nil {
+					partial <- me
+				}
+			}
+		}()
+	}
+	select {
+	case me := <-partial:
+		me.awaitState("r", "unknown")
+		for range len(partial) {
+			(<-partial).awaitState("r", "unknown")
+		}
+		c.Node("log-3").Start()
+		me.awaitState("r", "ok")
+	case <-time.After(harness.Patience):
+		t.Fatal("no tenant had a partial answer")
+	}
 }

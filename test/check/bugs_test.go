@@ -23,10 +23,11 @@ type plantedBug struct {
 }
 
 const (
-	small = "--seed=1 --rate=1000 --shards=6 --nodes=3,3,2,2,2,1 "
-	kills = "--faults=kill --hold=1s --duration=15s"
-	cuts  = "--faults=cut-minority,cut-majority --hold=5s --duration=30s"
-	calm  = "--faults=kill-sequencer --hold=1s --rest=8s --duration=25s --watch-rate=4000"
+	small   = "--seed=1 --rate=1000 --shards=6 --nodes=3,3,2,2,2,1 "
+	kills   = "--faults=kill --hold=1s --duration=15s"
+	cuts    = "--faults=cut-minority,cut-majority --hold=5s --duration=30s"
+	calm    = "--faults=kill-sequencer --hold=1s --rest=8s --duration=25s --watch-rate=4000"
+	scrapes = kills + " --also=samples --no-erasure"
 	// lateResends lasts for several lives of a key.
 	lateResends = "--faults=kill --hold=1s --duration=80s --key-window=12s --also=marks"
 	summarized  = "--faults=kill --hold=1s --rest=3s --duration=40s --no-erasure --also=summaries"
@@ -191,6 +192,10 @@ var plantedBugs = []plantedBug{
 	{history.Exact, "a merged summary reads a second of its sources' rows again", "compactor/plan/summaries.go", "from = s.Times.To", "from = s.Times.To - 1e9", summarized},
 	{history.Exact, "a merged summary forgets its sources' removed rows", "compactor/summarize.go", "removed, err = joinRows(b.removed)", "_, err = joinRows(b.removed)", summarized},
 	{history.Exact, "a summary's correction misses a row of each block", "compactor/correct.go", "if position > s.Through && s.Times", "if i > 0 && position > s.Through && s.Times", summarized},
+	{history.Samples, "SQL counts a repeated sample", "query/scan/repeats.go", "return r.repeats.With(t.Block, t.hidden.set(t.Block))", "return t.hidden.set(t.Block)", scrapes},
+	{history.Samples, "the lesser of two samples wins", "block/samples.go",
+		"CompareValues(values[b], values[a]) > 0", "CompareValues(values[b], values[a]) < 0", scrapes},
+	{history.Samples, "SQL looks for repeats in each node's shards alone", "query/leaf/samples.go", "return ErrSamplesApart", "return nil", scrapes + " --duration=40s"},
 	{history.NoGuess, "a log carries on from one stale replica", "log/core/restart.go",
 		"undamaged >= v.majority()", "undamaged > 0", kills + " --doom=log-majority-lost"},
 	{history.NoGuess, "a missing block is taken to be empty", "query/scan/run.go",

@@ -113,7 +113,7 @@ func testChecker(s setting) []step {
 func checkFeatures(s setting) []step {
 	return []step{command("go", "run", checker, "--seed", "1", "--duration", "150s", "--hold", "2s", "--rest", "3s", "--rate", "1000", "--shards", "6", "--nodes", "3,3,2,2,2,1",
 		"--faults", "kill,kill-all,kill-sequencer,pause,cut-minority,cut-one-way,empty-disk",
-		"--also", "search,derived,weights,tails,sources,replacements", "--no-hurry", "--no-erasure", "--binary", shardlog.path(s))}
+		"--also", "search,derived,weights,tails,sources,replacements,samples", "--no-hurry", "--no-erasure", "--binary", shardlog.path(s))}
 }
 
 func checkCodedFaults(s setting) []step {
@@ -135,7 +135,7 @@ func checkCoding(s setting) []step {
 }
 
 func plantBugs(s setting) []step {
-	return []step{s.goTest(1, checker, "-parallel=1", "-run=^TestPlantedBugsAreCaught$/(first_millisecond|only_crosses_it)$").with("SHARDLOG_CHECK_BUGS=1")}
+	return []step{s.goTest(1, checker, "-parallel=1", "-run=^TestPlantedBugsAreCaught$/(first_millisecond|only_crosses_it|SQL_counts_a_repeated_sample)$").with("SHARDLOG_CHECK_BUGS=1")}
 }
 
 func raceChecker(s setting) []step {

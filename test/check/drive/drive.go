@@ -77,6 +77,7 @@ type lane struct {
 	edition  atomic.Int64
 	tails    [2]tail
 	resender resender
+	scraper  scraper
 
 	mu    sync.Mutex
 	saved []history.Op // keyed batches and deletes that were acknowledged, to send again

@@ -38,6 +38,9 @@ func (d *Driver) featureClients(l *lane, withWriters bool) (clients []client) {
 	if l.Has(history.Marks) {
 		clients = append(clients, d.resendingClients(withWriters)...)
 	}
+	if l.Has(history.Samples) {
+		clients = append(clients, d.samplingClients(withWriters)...)
+	}
 	return clients
 }
 

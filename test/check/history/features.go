@@ -12,11 +12,12 @@ const (
 	Sources      = "sources"      // senders that race for the same offsets
 	Replacements = "replacements" // of all events, beside batches and each other
 	Marks        = "marks"        // events with ids and keyed requests that come again, however late
+	Samples      = "samples"      // of metrics, which come again by remote write and OTLP, and are read in PromQL and SQL
 	Summaries    = "summaries"    // aggregations that summaries answer, with derived fields and weights
 )
 
 // Features lists them all.
-var Features = []string{Search, Derived, Weights, Tails, Sources, Replacements, Marks, Summaries}
+var Features = []string{Search, Derived, Weights, Tails, Sources, Replacements, Marks, Samples, Summaries}
 
 // FromSummaries is the Message of an Explain that was told of summaries.
 const FromSummaries = "from summaries"

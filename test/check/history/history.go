@@ -47,6 +47,7 @@ const (
 	Locate    Kind = "locate"  // asks where a source goes on
 	Resending Kind = "resend"  // a call of the feature Marks
 	Explain   Kind = "explain" // asks whether summaries would answer the Query
+	Sample    Kind = "sample"  // a call of the feature Samples
 	Admin     Kind = "admin"
 	Visit     Kind = "visit"  // a call by or about a tenant that comes and goes
 	Alert     Kind = "alert"  // anything about the tenant that has alert rules
@@ -97,6 +98,7 @@ type Op struct {
 	Fault     *FaultInfo                       `json:",omitzero"`
 	Stay      *Stay                            `json:",omitzero"`
 	Resend    *Resend                          `json:",omitzero"`
+	Sampling  *Sampling                        `json:",omitzero"`
 	Page      *Page                            `json:",omitzero"`
 	Source    *Offsets                         `json:",omitzero"` // all that a source has, as a reply told it
 	Alerting  *Alerting                        `json:",omitzero"`

@@ -24,6 +24,8 @@ func (v *Verdict) checkFeatures(d *dataset) {
 			v.checkMarks()
 		case history.Summaries:
 			v.requireSummaries()
+		case history.Samples:
+			v.checkSamples()
 		}
 	}
 }

@@ -14,6 +14,7 @@ func featureDatasets(seed int, also []string) (named []*Dataset) {
 		{Name: "sourced", Features: []string{history.Sources}},
 		{Name: "replaced", Features: []string{history.Replacements}},
 		{Name: "marked", Features: []string{history.Marks}},
+		{Name: "scraped", Features: []string{history.Samples}},
 	} {
 		d.Tenant, d.Partitions, d.Resizes = fmt.Sprintf("c%d", seed), 4, true
 		d.Features = slices.DeleteFunc(d.Features, func(name string) bool { return !slices.Contains(also, name) })

@@ -1,0 +1,149 @@
+package judge
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/lanternwatch/shardlog/test/check/history"
+)
+
+// sampling is the calls of the feature Samples that may have changed something.
+type sampling struct {
+	// writes has those that held each scrape, by its number.
+	writes  [][]scrapeWrite
+	deletes []*history.Op
+}
+
+type scrapeWrite struct {
+	*history.Op
+	edition int
+}
+
+// checkSamples checks that a series has one sample for each millisecond, with the greatest value that was saved, in PromQL and in SQL.
+func (v *Verdict) checkSamples() {
+	var s sampling
+	var reads []*history.Op
+	paths := map[string]int{}
+	for _, op := range v.ops {
+		if op.Sampling == nil || op.Refused() {
+			continue
+		}
+		for _, scrape := range op.Sampling.Sent {
+			s.writes = append(s.writes, make([][]scrapeWrite, max(0, scrape.Number+1-len(s.writes)))...)
+			isSaved := func(w scrapeWrite) bool { return w.OK() }
+			if op.OK() && slices.ContainsFunc(s.writes[scrape.Number], isSaved) {
+				paths["a scrape came again by "+op.Protocol]++
+			}
+			s.writes[scrape.Number] = append(s.writes[scrape.Number], scrapeWrite{op, scrape.Edition})
+		}
+		if op.Sampling.DeletesBelow > 0 {
+			s.deletes = append(s.deletes, op)
+		}
+		if op.OK() {
+			reads = append(reads, op)
+		}
+	}
+	for _, op := range reads {
+		switch found := op.Sampling; {
+		case found.Found != nil && op.Protocol == "":
+			paths["samples were read in SQL"]++
+			paths["a read lacked deleted samples"] += v.checkFound(&s, op)
+		case found.Found != nil:
+			paths["samples were read in PromQL"]++
+			paths["a read lacked deleted samples"] += v.checkFound(&s, op)
+		case found.Count != nil:
+			paths["samples were counted"]++
+			v.checkCount(&s, op)
+		case found.Differences != nil:
+			paths["two selectors were compared"]++
+			if !slices.Equal(found.Differences, []string{"0"}) {
+				v.violate(history.Samples, fmt.Sprintf("two series that are written together differ by %v samples in one answer", found.Differences), op)
+			}
+		case slices.Contains(found.RuleStates, "ok") || slices.Contains(found.RuleStates, "resolved"):
+			v.violate(history.Samples, "a rule in PromQL was ok, though its series was there", op)
+		case slices.Contains(found.RuleStates, "firing"):
+			paths["a rule in PromQL fired"]++
+		}
+	}
+	for _, path := range []string{
+		"a scrape came again by otlp", "a scrape came again by remote write 1", "a scrape came again by remote write 2",
+		"samples were read in SQL", "samples were read in PromQL", "samples were counted", "two selectors were compared",
+		"a read lacked deleted samples", "a rule in PromQL fired",
+	} {
+		v.require(path, paths[path])
+	}
+	v.require("blocks of samples were merged", int(v.counters()["compaction_sample_blocks_total"]))
+	v.require("a query passed over repeated samples", int(v.counters()["query_repeated_samples_total"]))
+}
+
+// editions returns the edition that a read must find at least, or zero, and a bit for each that it may find.
+func (s *sampling) editions(scrape, series int, read *history.Op) (least int, possible uint) {
+	if scrape >= len(s.writes) {
+		return 0, 0
+	}
+	for _, w := range s.writes[scrape] {
+		mayBeDeleted, isDeleted := false, false
+		for _, del := range s.deletes {
+			if series == history.DeletedSeries && scrape < del.Sampling.DeletesBelow {
+				mayBeDeleted = mayBeDeleted || del.Sent < read.Returned && (!del.OK() || del.Returned > w.Sent)
+				isDeleted = isDeleted || w.OK() && w.Returned < del.Sent && del.OK() && del.Returned < read.Sent
+			}
+		}
+		if w.Sent < read.Returned && !isDeleted {
+			possible |= 1 << w.edition
+		}
+		if w.OK() && w.Returned < read.Sent && !mayBeDeleted {
+			least = max(least, w.edition)
+		}
+	}
+	return least, possible
+}
+
+// checkFound returns how many samples the read had to lack because of a delete.
+func (v *Verdict) checkFound(s *sampling, read *history.Op) (deleted int) {
+	at := func(series, scrape int) byte {
+		if text := read.Sampling.Found[series]; scrape < len(text) {
+			return text[scrape]
+		}
+		return history.NoSample
+	}
+	const kept = history.DeletedSeries + 1
+	for series, text := range read.Sampling.Found {
+		for scrape := range max(len(text), len(s.writes)) {
+			least, possible := s.editions(scrape, series, read)
+			var fault string
+			switch found := at(series, scrape); {
+			case found == history.SeveralRows:
+				fault = "counts twice"
+			case found == history.WrongValue:
+				fault = "has a value that was never sent"
+			case int(found-history.NoSample) < least:
+				fault = fmt.Sprintf("is of edition %c, where 0 is absent, though %d was acknowledged", found, least)
+			case found != history.NoSample && possible&(1<<(found-history.NoSample)) == 0:
+				fault = fmt.Sprintf("is of edition %c, which was deleted or not yet sent", found)
+			case series != history.DeletedSeries && found != at(kept, scrape):
+				fault = "is not of the same request as the scrape's other samples"
+			case found == history.NoSample && possible == 0 && at(kept, scrape) != history.NoSample:
+				deleted++
+			}
+			if fault != "" {
+				v.violate(history.Samples, fmt.Sprintf("the sample of series %d in scrape %d %s", series, scrape, fault), read)
+				return deleted
+			}
+		}
+	}
+	return deleted
+}
+
+func (v *Verdict) checkCount(s *sampling, read *history.Op) {
+	var fewest, most int
+	for scrape := range s.writes {
+		for series := range history.SampleSeries {
+			least, possible := s.editions(scrape, series, read)
+			fewest, most = fewest+min(least, 1), most+int(min(possible, 1))
+		}
+	}
+	if n := *read.Sampling.Count; n < fewest || n > most {
+		v.violate(history.Samples, fmt.Sprintf("SQL counts %d samples, and there are from %d to %d", n, fewest, most), read)
+	}
+}
