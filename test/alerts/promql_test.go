@@ -60,13 +60,13 @@ func prometheusRuleFile(t *testing.T, c *harness.Cluster, me tenant) {
 	apply.Exits(1)
 	apply.Says(`job:used:max: recording rules are not supported`)
 	apply.Says(`Broken: .*parse error`)
-	if out := string(apply.Stdout()); out != "Full_80_ created\nFull_80__2 created\n" {
+	if out := string(apply.Stdout()); out != "Full_80_2ead created\nFull_80_2ead_2 created\n" {
 		t.Errorf("it printed %q", out)
 	}
-	me.awaitState("Full_80_", "ok") // before the dataset exists
+	me.awaitState("Full_80_2ead", "ok") // before the dataset exists
 
 	me.scrape(c, "used", 0.9, "disk", "sda")
-	const ticket = "alertname=Full (>80%) disk=sda severity=ticket shardlog_rule=Full_80_"
+	const ticket = "alertname=Full (>80%) disk=sda severity=ticket shardlog_rule=Full_80_2ead"
 	change := hook.await("firing " + ticket)
 	if change.Values["value"] != "0.9" || change.Annotations["summary"] != "sda is 90% full" || len(change.Positions) == 0 {
 		t.Errorf("got %+v", change)
@@ -75,7 +75,7 @@ func prometheusRuleFile(t *testing.T, c *harness.Cluster, me tenant) {
 
 	me.must(me.PutSilence(t.Context(), client.Silence{Name: "s", Match: map[string]string{"alertname": "Full (>80%)"}, Until: time.Now().Add(time.Hour)}))
 	me.scrape(c, "used", 0.99, "disk", "sda")
-	if status := me.awaitState("Full_80__2", "firing"); !status.Alerts[0].Silenced {
+	if status := me.awaitState("Full_80_2ead_2", "firing"); !status.Alerts[0].Silenced {
 		t.Errorf("got %+v", status)
 	}
 	me.scrape(c, "used", 0.1, "disk", "sda")
@@ -83,8 +83,8 @@ func prometheusRuleFile(t *testing.T, c *harness.Cluster, me tenant) {
 	awaitActive(t, address)
 
 	me.scrape(c, "used", 0.85, "disk", "sdb")
-	me.awaitState("Full_80_", "firing")
-	test := c.Run(t, me.token, "alert", "test", "Full_80_", "--over", "2s")
+	me.awaitState("Full_80_2ead", "firing")
+	test := c.Run(t, me.token, "alert", "test", "Full_80_2ead", "--over", "2s")
 	test.Exits(0)
 	if out := string(test.Stdout()); !strings.Contains(out, `disk="sdb"`) || !strings.Contains(out, "value=0.85") {
 		t.Errorf("it printed %s", out)

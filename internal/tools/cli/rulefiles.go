@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"maps"
 	"regexp"
@@ -125,16 +126,21 @@ func ruleOf(group rulefmt.RuleGroup, rule rulefmt.Rule) client.Rule {
 
 var notInNames = regexp.MustCompile(`[^A-Za-z0-9_.-]+`)
 
+// validName returns an alert's name if a rule can have that. Any other gets a checksum, so that its rule's name depends on no other's.
+func validName(alert string) string {
+	const maxBytes = 110
+	name := strings.Trim(notInNames.ReplaceAllString(alert, "_"), "._-")
+	if len(alert) <= maxBytes && !notInNames.MatchString(alert) && !strings.ContainsAny(alert[:1], ".-") {
+		return alert
+	}
+	return fmt.Sprintf("%.*s_%04x", maxBytes, name, uint16(crc32.ChecksumIEEE([]byte(alert))))
+}
+
 // giveNames renames the rules whose alerts' names are taken, or are not valid names. Their alerts keep those.
 func giveNames(alerting []client.Rule, taken map[string]bool) {
-	const maxBaseBytes = 120
-	baseOf := func(name string) string {
-		base := strings.TrimLeft(notInNames.ReplaceAllString(name, "_"), ".-")
-		return cmp.Or(base[:min(len(base), maxBaseBytes)], "_")
-	}
 	var renamed []*client.Rule
 	for i, rule := range alerting {
-		if taken[rule.Name] || baseOf(rule.Name) != rule.Name {
+		if taken[rule.Name] || validName(rule.Name) != rule.Name {
 			renamed = append(renamed, &alerting[i])
 		} else {
 			taken[rule.Name] = true
@@ -142,7 +148,7 @@ func giveNames(alerting []client.Rule, taken map[string]bool) {
 	}
 	for _, rule := range renamed {
 		rule.Labels[rules.RuleLabel] = strings.ReplaceAll(rule.Name, "{{", `{{"{{"}}`) // a label is a template
-		base := baseOf(rule.Name)
+		base := validName(rule.Name)
 		rule.Name = base
 		for n := 2; taken[rule.Name]; n++ {
 			rule.Name = base + "_" + strconv.Itoa(n)

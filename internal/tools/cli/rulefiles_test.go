@@ -55,7 +55,7 @@ spec: {groups: [{name: k, rules: [{alert: InKubernetes, expr: f}]}]}
 {name:Slow,promql:job:wait:p99 > 1,query_offset:1m,every:30s,for:168h,keep_firing_for:5m,limit:5,labels:{severity:high,team:a},annotations:{n:1}} [job:wait:p99]
 {name:Slow_3,promql:2,labels:{alertname:Slow}} []
 {name:Slow_2,promql:b} []
-{name:Full_80_,promql:c,labels:{alertname:Full (>80%) {{'{{'}}}} []
+{name:Full_80_af74,promql:c,labels:{alertname:Full (>80%) {{'{{'}}}} []
 {name:own_2,promql:d,labels:{alertname:own}} []
 {name:InKubernetes,promql:f} []`
 	if got.String() != want || len(files.fromGroups()) != 6 {
