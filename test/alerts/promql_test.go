@@ -29,7 +29,7 @@ func TestRulesInPromQL(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, "--shards", "4", "--hurry", "--query", "1", "--log", "1", "--blob", "1", "--replicas", "1")
 	for name, test := range map[string]func(*testing.T, *harness.Cluster, tenant){
-		"file": prometheusRuleFile, "refusals": refusalsOfPromQL, "erasure": erasureOfSeries,
+		"file": prometheusRuleFile, "refusals": refusalsOfPromQL, "erasure": erasureOfSeries, "limited": silenceByALimitedToken,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -176,4 +176,20 @@ func TestARuleInPromQLIsUnknownWhileAShardIsMissing(t *testing.T) {
 	case <-time.After(harness.Patience):
 		t.Fatal("no tenant had a partial answer")
 	}
+}
+
+func silenceByALimitedToken(t *testing.T, c *harness.Cluster, me tenant) {
+	issue := c.Run(t, c.AdminToken, "token", "create", me.name, "--scopes", "query,edit", "--datasets", "d")
+	issue.Exits(0)
+	limited := c.Client(strings.TrimSpace(string(issue.Stdout())))
+	_, err := limited.PutRule(t.Context(), client.Rule{Name: "Down", PromQL: "up == 0"})
+	wantRefusal(t, err, http.StatusNotFound, "not_found", "metrics")
+	_, err = limited.PutRule(t.Context(), client.Rule{Name: "Down", SQL: positiveSums})
+	me.must(err)
+	silence := client.Silence{Name: "s", Match: map[string]string{"alertname": "Down"}, Until: time.Now().Add(time.Hour)}
+	me.must(limited.PutSilence(t.Context(), silence))
+	me.must(limited.DeleteSilence(t.Context(), "s"))
+
+	me.put(client.Rule{Name: "hidden", PromQL: "up == 0", Labels: map[string]string{"alertname": "Down"}})
+	wantRefusal(t, limited.PutSilence(t.Context(), silence), http.StatusForbidden, "forbidden", "alertname")
 }
