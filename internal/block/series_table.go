@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sort"
+	"strings"
 
 	"github.com/zeebo/xxh3"
 )
@@ -288,19 +289,33 @@ func (v *VisibleSeries) AppendTo(s *Samples, i int) error {
 // errSamples keeps a merge of events from making events of samples, whose repeats would then count.
 var errSamples = errors.New("a block of samples can be merged only by series")
 
-// LabelValues decodes just the values that a label has in a block of samples, given all of its bytes. It may have none.
-func (h *Header) LabelValues(data []byte, label string) (*Strings, error) {
-	values := Column{Direct: true}
-	if i, end := h.Find(FieldOfLabel(label)); i < end {
-		e, d := h.entry(i), new(decoder)
-		d.split(&e, h.Rows, 0, 1, data[h.places[i].offset:][:e.length])
-		d.readRuns(&e, h.Rows)
-		if !d.failed() {
-			d.readDictionary(&values, &e)
-		}
-		if d.failed() {
-			return nil, damaged("column %q: %s", e.name, d.failure)
+// ListLabels returns the values that a label has in any row of a block of samples, or for the empty label the labels' names.
+// It reads at most that label's column. The strings share no memory with the header.
+func (h *Header) ListLabels(label string, get Get) (list []string, err error) {
+	for i := 0; label == "" && i < len(h.places); i++ {
+		if name, isLabel := LabelOfField(h.name(i)); isLabel {
+			list = append(list, strings.Clone(name))
 		}
 	}
-	return &values.Dict, nil
+	i, end := h.Find(FieldOfLabel(label))
+	if label == "" || i == end {
+		return list, nil
+	}
+	e, d, values := h.entry(i), new(decoder), Column{Direct: true}
+	data, err := get(int64(h.places[i].offset), int64(e.length))
+	if err != nil {
+		return nil, err
+	}
+	d.split(&e, h.Rows, 0, 1, data)
+	d.readRuns(&e, h.Rows)
+	if !d.failed() {
+		d.readDictionary(&values, &e)
+	}
+	if d.failed() {
+		return nil, damaged("column %q: %s", e.name, d.failure)
+	}
+	for code := range e.entries {
+		list = append(list, values.Dict.At(code))
+	}
+	return list, nil
 }

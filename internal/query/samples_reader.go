@@ -2,10 +2,7 @@ package query
 
 import (
 	"context"
-	"maps"
 	"math"
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/admit/sched"
@@ -54,8 +51,11 @@ func rangeOf(least, greatest int64) sql.Range {
 
 func (r *SampleReader) noteWindow(least int64) { r.earliest = min(r.earliest, rangeOf(least, 0).Min) }
 
-func (r *SampleReader) each(ctx context.Context, s *series.Selector, visit func(context.Context, *scan.SampleBlock) error) error {
-	parts := scan.SampleParts(r.snapshots, rangeOf(s.Least, s.Greatest), s.Keys())
+func (r *SampleReader) partsOf(s *series.Selector) []scan.Part {
+	return scan.SampleParts(r.snapshots, rangeOf(s.Least, s.Greatest), s.Keys())
+}
+
+func (r *SampleReader) each(ctx context.Context, parts []scan.Part, visit func(context.Context, *scan.SampleBlock) error) error {
 	r.stats.BlocksScanned += int64(len(parts))
 	r.slot.Release()
 	if err := r.scanner.EachSampleBlock(ctx, &r.job, parts, visit); err != nil {
@@ -71,7 +71,7 @@ func (r *SampleReader) Select(ctx context.Context, s series.Selector, withSample
 	kept, charged := 0, 0
 	found := series.NewSelection(s.Matchers, func(labels []series.Label) { kept += onSeries(labels) })
 	found.WithoutSamples, r.selections = !withSamples, append(r.selections, found)
-	err := r.each(ctx, &s, func(ctx context.Context, b *scan.SampleBlock) error {
+	err := r.each(ctx, r.partsOf(&s), func(ctx context.Context, b *scan.SampleBlock) error {
 		err := addBlock(ctx, found, b)
 		if err == nil {
 			err = r.limits.Check(quota.QuerySeries, r.series+int64(found.Series()))
@@ -98,68 +98,6 @@ func addBlock(ctx context.Context, to *series.Selection, b *scan.SampleBlock) er
 		return err
 	}
 	return to.Add(&visible, b.IsCut())
-}
-
-// Labels returns the values that a label has in the series that a selector matches, sorted. For the empty label it returns their labels' names.
-func (r *SampleReader) Labels(ctx context.Context, s series.Selector, label string) ([]string, error) {
-	const bytesPerName = 64
-	found, unpaid := map[string]bool{}, 0
-	note := func(text string) {
-		if !found[text] {
-			found[strings.Clone(text)], unpaid = true, unpaid+len(text)+bytesPerName
-		}
-	}
-	onSeries := func(labels []series.Label) {
-		for _, l := range labels {
-			if label == "" {
-				note(l.Name)
-			} else if l.Name == label {
-				note(l.Value)
-			}
-		}
-	}
-	var seen *series.Selection
-	err := r.each(ctx, &s, func(ctx context.Context, b *scan.SampleBlock) (err error) {
-		if len(s.Matchers) > 0 || b.HasHidden() || b.IsCut() && addsLabels(b, label, found) {
-			const mostSeries = 1 << 16 // Remembering series only saves work, and is not charged.
-			if seen == nil || seen.Series() > mostSeries {
-				seen = series.NewSelection(s.Matchers, onSeries)
-				seen.WithoutSamples = true
-			}
-			err = addBlock(ctx, seen, b)
-		} else if !b.IsCut() {
-			err = eachLabel(b, label, note)
-		}
-		if bytes := unpaid; err == nil && bytes > 0 {
-			unpaid = 0
-			err = r.Charge(int64(bytes))
-		}
-		return err
-	})
-	return slices.Sorted(maps.Keys(found)), err
-}
-
-// eachLabel goes through a label's values in all of a block's rows, or for the empty label through the names.
-func eachLabel(b *scan.SampleBlock, label string, visit func(string)) error {
-	if h := b.Header(); label == "" {
-		for i := range h.NumColumns() {
-			if name, isLabel := block.LabelOfField(h.Info(i).Name); isLabel {
-				visit(name)
-			}
-		}
-		return nil
-	}
-	values, err := b.LabelValues(label)
-	for i := 0; err == nil && i < values.Len(); i++ {
-		visit(values.At(i))
-	}
-	return err
-}
-
-// addsLabels reports whether eachLabel gives any that has not been found, or fails.
-func addsLabels(b *scan.SampleBlock, label string, found map[string]bool) (adds bool) {
-	err := eachLabel(b, label, func(text string) { adds = adds || !found[text] })
-	return adds || err != nil
 }
 
 func (r *SampleReader) answer(reply *leaf.Reply) *Answer {

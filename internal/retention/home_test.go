@@ -36,6 +36,23 @@ func TestScaler(t *testing.T) {
 	}
 }
 
+func TestSamplesAreKeptInFewPartitions(t *testing.T) {
+	limits := scaleLimits{shard.Layout{Shards: 64}, 1000, time.Minute}
+	for rate, want := range map[uint64]shard.Width{19_000: 1, 22_000: 2} {
+		d := &shard.Dataset{Metadata: shard.Metadata{Settings: shard.DefaultSettings, Route: shard.Route{To: 1}}, Blocks: []*shard.Block{{Upload: shard.Upload{Series: 1}}}}
+		var s scaler
+		got := shard.Width(1)
+		for second := 1; second < 90 && got == 1; second++ {
+			now := logtypes.Time(second) * logtypes.Time(time.Second)
+			d.RowsIngested += rate
+			got = s.observe(limits, d, now, now)
+		}
+		if got != want {
+			t.Errorf("%d samples a second: %d partitions, want %d", rate, got, want)
+		}
+	}
+}
+
 func TestCatchingUpIsNoSurge(t *testing.T) {
 	limits := scaleLimits{shard.Layout{Shards: 64}, 1000, time.Minute}
 	d := &shard.Dataset{Metadata: shard.Metadata{Settings: shard.DefaultSettings, Route: shard.Route{To: 1}}}

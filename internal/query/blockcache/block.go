@@ -30,6 +30,7 @@ const (
 	kindFile                // a page run's file
 	kindPage                // the []byte of a filter or an index at an offset
 	kindSeries              // *block.SeriesTable
+	kindLabels              // what ListLabels returned
 	kindDerived             // what Keep was given
 )
 

@@ -5,7 +5,11 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lanternwatch/shardlog/internal/admit/guard"
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/query/blockcache"
 	"github.com/lanternwatch/shardlog/internal/sql"
@@ -49,17 +53,6 @@ type SampleBlock struct {
 // IsCut reports whether the block has times outside the part.
 func (b *SampleBlock) IsCut() bool { return b.Within != Times(b.Block) }
 
-// HasHidden reports whether a delete or retention hides some of the block's rows.
-func (b *SampleBlock) HasHidden() bool { return b.hidden != nil || b.Snapshot.ExpiredIn(b.Block) }
-
-// Header is the block's.
-func (b *SampleBlock) Header() *block.Header { return b.reader.Header() }
-
-// LabelValues returns those that a label has in any row, hidden or not.
-func (b *SampleBlock) LabelValues(label string) (*block.Strings, error) {
-	return b.reader.LabelValues(label)
-}
-
 // Series returns the part's visible samples.
 func (b *SampleBlock) Series(ctx context.Context) (block.VisibleSeries, error) {
 	table, err := b.reader.Series(ctx)
@@ -83,4 +76,33 @@ func (s *Scanner) EachSampleBlock(ctx context.Context, job *Job, parts []Part, v
 		return err
 	}
 	return r.visitAll(ctx, tasksOf(parts))
+}
+
+// ListLabels gives visit what block.Header.ListLabels returns for each part's block, one call at a time and in any order.
+// The caller holds no processor. If a block can't be read, the error has a *BlockError.
+func (s *Scanner) ListLabels(ctx context.Context, job *Job, parts []Part, label string, visit func(Part, []string) error) error {
+	store := &retryingStore{store: s.blobs, readTimeout: job.ReadTimeout}
+	fetches, ctx := errgroup.WithContext(ctx)
+	fetches.SetLimit(maxFetchers)
+	var visiting sync.Mutex
+	list := func(p Part, from blockcache.Getter) error {
+		entry := s.cache.Group(blockcache.Scope{Dataset: job.Dataset, Shard: p.Snapshot.Shard}).Block(p.Block, p.Snapshot.Position)
+		found, err := entry.ListLabels(ctx, from, label)
+		if err != nil {
+			return &BlockError{p.Snapshot.Shard, Failure{p.Block.ID, err}}
+		}
+		visiting.Lock()
+		defer visiting.Unlock()
+		return visit(p, found)
+	}
+	var err error
+	for i := 0; i < len(parts) && err == nil && ctx.Err() == nil; i++ {
+		err = list(parts[i], nil)
+		if errors.Is(err, blockcache.ErrNotCached) {
+			err = nil
+			fetches.Go(func() error { return guard.Run(func() error { return list(parts[i], store) }) })
+		}
+	}
+	ended := context.Cause(ctx)
+	return cmp.Or(err, fetches.Wait(), ended)
 }
