@@ -36,7 +36,7 @@ var (
 	live          = flag.Duration("live", time.Minute, "is then measured, with samples sent as they are scraped")
 	longestWindow = flag.Duration("window", time.Hour, "of the queries")
 	queryTime     = flag.Duration("query-time", 2*time.Second, "for which each query is repeated")
-	refreshes     = flag.Int("refreshes", 4, "of the whole dashboard, one for each scrape")
+	refreshes     = flag.Int("refreshes", 8, "of the whole dashboard, one for each scrape")
 	only          = flag.String("only", "", "a part of the names of the queries to ask")
 	queues        = flag.Int("queues", 8, "requests under way, as the shards of a Prometheus's remote write")
 	batch         = flag.Int("batch", 2000, "samples in a request")

@@ -43,11 +43,14 @@ type label struct{ name, value string }
 type template struct {
 	labels []label
 	behaviour
+	// The counters of a group rise together, as a histogram's buckets do, each by its share. Zero is no group.
+	group int
+	share float64
 }
 
 func templates(r *rand.Rand) (all []template) {
 	add := func(b behaviour, name string, pairs ...string) {
-		t := template{[]label{{"__name__", name}}, b}
+		t := template{labels: []label{{"__name__", name}}, behaviour: b, share: 1}
 		for ; len(pairs) > 0; pairs = pairs[2:] {
 			t.labels = append(t.labels, label{pairs[0], pairs[1]})
 		}
@@ -60,8 +63,9 @@ func templates(r *rand.Rand) (all []template) {
 			if h+m > 6 {
 				counter = rareCounter
 			}
-			for _, le := range []string{"0.005", "0.01", "0.025", "0.05", "0.1", "0.25", "0.5", "1", "2.5", "5", "10", "+Inf"} {
+			for i, le := range []string{"0.005", "0.01", "0.025", "0.05", "0.1", "0.25", "0.5", "1", "2.5", "5", "10", "+Inf"} {
 				add(counter, "http_request_duration_seconds_bucket", "handler", handler, "method", method, "le", le)
+				all[len(all)-1].group, all[len(all)-1].share = 1+2*h+m, min(float64(i+1)/9, 1)
 			}
 			add(floatSum, "http_request_duration_seconds_sum", "handler", handler, "method", method)
 			add(counter, "http_request_duration_seconds_count", "handler", handler, "method", method)
@@ -151,13 +155,18 @@ func (q *queue) begin(s *series, generation int32) {
 	s.value = math.Floor(q.random.Float64() * 1e5)
 }
 
-func (q *queue) next(s *series) float64 {
-	switch u := q.random.Float64(); q.templates[s.template].behaviour {
+func (q *queue) next(s *series, round int) float64 {
+	t, u := &q.templates[s.template], q.random.Float64()
+	if t.group != 0 {
+		group := int(s.pod)*seriesOfPod + t.group
+		u, s.pace = float64(scatter(group, round)>>11)/(1<<53), float64(5+scatter(group, -1)%60)
+	}
+	switch t.behaviour {
 	case constant:
 	case busyCounter:
-		s.value += math.Floor(s.pace * (0.5 + u))
+		s.value += math.Floor(t.share * s.pace * (0.5 + u))
 	case rareCounter:
-		s.value += math.Floor(max(u-0.9, 0) * 40)
+		s.value += math.Floor(t.share * max(u-0.9, 0) * 40)
 	case cpuSeconds:
 		s.value += math.Floor(s.pace * 10 * u)
 		return s.value / 100
@@ -197,7 +206,7 @@ func (q *queue) scrape(round, batch int, send func(request []byte, last int64, s
 		if s.generation != generation {
 			q.begin(s, generation)
 		}
-		request, samples = appendSample(request, s, time, q.next(s)), samples+1
+		request, samples = appendSample(request, s, time, q.next(s, round)), samples+1
 		if samples >= batch || i == len(q.series)-1 {
 			if err := send(request, time, samples); err != nil {
 				return err

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/lanternwatch/shardlog/test/fixture"
 )
 
 // sampleSet has the bits of each sample's value, by its series' labels and its time.
@@ -284,4 +286,17 @@ func TestSteadySeriesTakeFewBytes(t *testing.T) {
 	if data, err := b.Encode(Small); err != nil || len(data) > b.Rows()*5/4 {
 		t.Errorf("%d bytes for %d samples of a byte's information each: %v", len(data), b.Rows(), err)
 	}
+}
+
+// A block's keys and its series' ids are stored too, since merges and queries go by them.
+func TestStoredBlockOfSamples(t *testing.T) {
+	want := sampleSet{}
+	data := fixture.File(t, "samples.block", randomSampleBlock(t, rand.New(rand.NewPCG(11, 1)), want).Data)
+	stored, err := Open(data)
+	if err != nil {
+		t.Fatal(err)
+	}
+	expectSamples(t, []*Block{stored}, want)
+	table, _ := stored.ReadSeries(data)
+	fixture.Lines(t, "samples.keys", []string{fmt.Sprintf("%x %x", table.AppendKeys(nil)[:8], table.IDs[0])})
 }

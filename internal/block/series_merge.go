@@ -89,7 +89,7 @@ func (m *seriesMerge) join() error {
 		total, largest = total+len(in.IDs), max(largest, len(in.IDs))
 	}
 	var index SeriesIndex
-	index.Reserve(max(largest, total/4))
+	index.Reserve(max(largest, total/4, min(total, 1<<18)))
 	m.numbers = make([]uint32, 0, total)
 	var keys []uint32
 	var visible Samples

@@ -263,6 +263,9 @@ package shard
 // with the mark of the targets that it is for. A set's flag 4 is tag 208. A rule's flag 8 in an answer, or 4 in section 120, is
 // followed by the mark of its being unknown, the name of its next outage, and the count of its roll calls and their answers.
 //
+// From cluster version 4, a block of samples has 256 added to its level, wherever that is written. Its series, and its least
+// and greatest keys, then follow.
+//
 // Blobs are named `s/<shard>/<era>/<96 bits>`, in hexadecimal. The era is a Unix second. The bits are random, except
 // that the 13th to 20th digits are counted up by each writer from a random start, and that the 6th to 12th digits name
 // a block's dataset: 1 + (XXH3-64 of its name, seeded with the complement of its tenant's id) mod (2^28 - 1). In other

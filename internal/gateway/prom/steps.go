@@ -38,6 +38,8 @@ type keptSteps struct {
 	outcome
 	last  int64
 	basis *query.Basis
+	// notesVary says that its warnings or infos were not those of the answer before.
+	notesVary bool
 }
 
 // stepCache is safe for concurrent use.
@@ -103,7 +105,7 @@ func (e *Engine) runSteps(s *snapshot, tenant query.Tenant, req Request, use fun
 
 	cache, from := e.steps.current(), first
 	old, _ := cache.Get(key)
-	if old != nil {
+	if old != nil && !old.notesVary {
 		// A step reads up to ahead of its own time. The last is always evaluated, for its warnings.
 		ahead := greatest - last
 		if end := min(max(next.basis.SameBefore(old.basis), least)-ahead, old.last+1, last); end > first {
@@ -124,7 +126,8 @@ func (e *Engine) runSteps(s *snapshot, tenant query.Tenant, req Request, use fun
 	rest.Time = time.UnixMilli(from)
 	err = e.run(s, rest, keep)
 	// Nothing says which steps a warning is about.
-	if err == nil && from > first && !(slices.Equal(next.warnings, old.warnings) && slices.Equal(next.infos, old.infos)) {
+	next.notesVary = old != nil && !(slices.Equal(next.warnings, old.warnings) && slices.Equal(next.infos, old.infos))
+	if err == nil && from > first && next.notesVary {
 		from = first
 		err = e.run(s, req, keep)
 	}
