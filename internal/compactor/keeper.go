@@ -22,11 +22,13 @@ import (
 // Summaries have their own queue. They hold no block, so no merge or erasure ever waits for one, and their failures cost only time.
 
 const (
-	// A shard is looked at again after summaryPoll, or sooner if it has changed. Looks take at most one in lookShare of the time.
-	summaryPoll, lookShare = 2 * time.Second, 50
-	summaryTimeout         = 10 * time.Minute
-	// restAfterSummary follows a job that has failed.
-	restAfterSummary = 10 * time.Second
+	// A dataset is planned when it has changed, which takes at most one in lookShare of the time for each shard.
+	// Without a change it is planned after summaryPoll, or as much later as keeps that to one in pollShare.
+	summaryPoll, longestPoll = 2 * time.Second, time.Minute
+	lookShare, pollShare     = 20, 2000
+	summaryTimeout           = 10 * time.Minute
+	// A job that has failed rests for restAfterSummary, and for at least failureShare times as long as it took.
+	restAfterSummary, failureShare = 10 * time.Second, 10
 	// builderBytes is what a job is taken to need.
 	builderBytes = 128 << 20
 	// maxRemembered bounds the specs that are kept parsed, and the wishes that were declined.
@@ -84,10 +86,23 @@ type keptShard struct {
 	// starved is set if it has a job that found no slot.
 	starved bool
 	stock   summaryStock
+	// settled has the datasets that had no job to begin. Only run uses it.
+	settled map[shard.DatasetID]settledDataset
+}
+
+// A settledDataset needs no plan before some time, unless its basis changes.
+type settledDataset struct {
+	basis plan.SummaryBasis
+	until time.Time
+	stock summaryStock
 }
 
 // summaryStock is what a shard has, and lacks.
 type summaryStock struct{ blobs, bytes, jobs int }
+
+func (s summaryStock) plus(other summaryStock) summaryStock {
+	return summaryStock{s.blobs + other.blobs, s.bytes + other.bytes, s.jobs + other.jobs}
+}
 
 func newKeeper(n *Node) *keeper {
 	k := &keeper{Node: n, freed: make(chan struct{}, 1), shards: map[logtypes.Shard]*keptShard{}, resting: map[summaryKey]time.Time{}}
@@ -110,7 +125,7 @@ func (k *keeper) stock() (all summaryStock) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	for _, s := range k.shards {
-		all = summaryStock{all.blobs + s.stock.blobs, all.bytes + s.stock.bytes, all.jobs + s.stock.jobs}
+		all = all.plus(s.stock)
 	}
 	return all
 }
@@ -128,9 +143,9 @@ func (k *keeper) run(ctx context.Context, work *sync.WaitGroup) {
 		if k.client.ClusterVersion() < version.V4 {
 			continue
 		}
-		for _, s := range k.takeDue() {
+		for s, kept := range k.takeDue() {
 			began, look := time.Now(), shardLook{keeper: k, ctx: ctx, work: work}
-			if err := catchPanic(func() error { look.at(s); return nil }); err != nil {
+			if err := catchPanic(func() error { look.at(s, kept); return nil }); err != nil {
 				k.logger.Error("summaries could not be planned", "shard", s, "error", err)
 			}
 			k.noteLook(s, &look, time.Since(began))
@@ -139,14 +154,14 @@ func (k *keeper) run(ctx context.Context, work *sync.WaitGroup) {
 }
 
 // takeDue returns the shards to look at, in an order that favours none.
-func (k *keeper) takeDue() (due []logtypes.Shard) {
+func (k *keeper) takeDue() map[logtypes.Shard]*keptShard {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	now := time.Now()
+	due, now := map[logtypes.Shard]*keptShard{}, time.Now()
 	maps.DeleteFunc(k.resting, func(_ summaryKey, until time.Time) bool { return !until.IsZero() && now.After(until) })
 	for s, kept := range k.shards {
 		if now.After(kept.due) && now.After(kept.earliest) {
-			due, kept.due = append(due, s), now.Add(summaryPoll)
+			due[s], kept.due = kept, now.Add(summaryPoll)
 		}
 	}
 	return due
@@ -191,7 +206,7 @@ type shardLook struct {
 	stock                       summaryStock
 }
 
-func (l *shardLook) at(s logtypes.Shard) {
+func (l *shardLook) at(s logtypes.Shard, kept *keptShard) {
 	var followed bool
 	l.view, followed = l.worker.View(s)
 	if !followed {
@@ -201,17 +216,30 @@ func (l *shardLook) at(s logtypes.Shard) {
 	if l.worker.Turn(s, l.view.Pins) > 0 {
 		return
 	}
-	now := l.client.LogTime()
+	now, settled, all := l.client.LogTime(), map[shard.DatasetID]settledDataset{}, summaryStock{}
 	for i := range l.view.Datasets {
-		d := &l.view.Datasets[i]
-		if sample := l.policy.Summaries.Sample(&d.Dataset); sample != nil || len(d.SummarySets) > 0 {
-			l.hasWork = true
-			l.atDataset(d, sample, now)
+		d, began := &l.view.Datasets[i], time.Now()
+		basis := l.policy.Summaries.BasisOf(&d.Dataset)
+		if basis == (plan.SummaryBasis{}) {
+			continue
 		}
+		last := kept.settled[d.ID]
+		if last.basis != basis || began.After(last.until) {
+			l.stock = summaryStock{}
+			l.atDataset(d, now)
+			last = settledDataset{basis, time.Now().Add(min(max(summaryPoll, pollShare*time.Since(began)), longestPoll) - tick), l.stock}
+		}
+		// A correction waits for a search, which the basis does not show.
+		isBehind := func(s *shard.Summary) bool { return len(d.DeletesAfter(s)) > 0 }
+		if last.stock.jobs == 0 && !l.isWaiting && d.Announcement == nil && (last == kept.settled[d.ID] || !slices.ContainsFunc(d.Summaries, isBehind)) {
+			settled[d.ID] = last
+		}
+		l.hasWork, all = l.hasWork || len(d.SummarySets) > 0 || last.stock.jobs > 0, all.plus(last.stock)
 	}
+	kept.settled, l.stock = settled, all
 }
 
-func (l *shardLook) atDataset(d *worker.Dataset, sample *shard.Block, now logtypes.Time) {
+func (l *shardLook) atDataset(d *worker.Dataset, now logtypes.Time) {
 	for _, s := range d.Summaries {
 		s.EachBlob(func(shard.BlobID) { l.stock.blobs++ })
 		l.stock.bytes += int(s.Bytes)
@@ -242,7 +270,7 @@ func (l *shardLook) atDataset(d *worker.Dataset, sample *shard.Block, now logtyp
 			return err
 		})
 	}
-	if sample != nil && len(drop.Sets) == 0 {
+	if sample := l.policy.Summaries.Sample(&d.Dataset); sample != nil && len(drop.Sets) == 0 {
 		l.chooseTables(d, sample, sets, wishes, now)
 	}
 
@@ -291,10 +319,8 @@ func (l *shardLook) begin(d *worker.Dataset, key summaryKey, in lane, due logtyp
 	key.shard, key.dataset = l.view.Shard, d.ID
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	until, taken := l.resting[key]
-	if until.IsZero() {
-		l.stock.jobs++
-	}
+	_, taken := l.resting[key]
+	l.stock.jobs++
 	if taken || l.free[in] == 0 {
 		l.starved = l.starved || !taken
 		return
@@ -305,16 +331,17 @@ func (l *shardLook) begin(d *worker.Dataset, key summaryKey, in lane, due logtyp
 	l.work.Go(func() {
 		ctx, cancel := context.WithTimeout(l.ctx, summaryTimeout)
 		defer cancel()
+		began := time.Now()
 		err := catchPanic(func() error { return do(ctx, t) })
 		if lost, ok := errors.AsType[*unreadableSummary](err); ok {
 			err = t.dropSummaries(ctx, lost.summary)
 		}
-		l.end(key, in, err)
+		l.end(key, in, time.Since(began), err)
 	})
 }
 
-func (k *keeper) end(key summaryKey, in lane, err error) {
-	rest := restAfterSummary
+func (k *keeper) end(key summaryKey, in lane, took time.Duration, err error) {
+	rest := max(restAfterSummary, failureShare*took)
 	switch {
 	case err == nil || errors.Is(err, errRemoved):
 		rest = tick // A record that was void must not be tried again before this node has seen why.

@@ -75,6 +75,14 @@ type building struct {
 
 // summarize does a job, and saves its summary.
 func (t *task) summarize(ctx context.Context, job *plan.SummaryJob, tables summary.Set) error {
+	err := t.build(ctx, job, tables)
+	if writer.IsLoss(err) && t.isOutdated(job.Blocks, t.snap.Position) {
+		return errRemoved // It was collected, rightly.
+	}
+	return err
+}
+
+func (t *task) build(ctx context.Context, job *plan.SummaryJob, tables summary.Set) error {
 	made := shard.Summary{Set: job.Set.ID, Times: job.Times, Through: t.snap.Position}
 	if len(job.Sources) > 0 {
 		// The blocks are read as the sources saw them, and the result is corrected for later deletes as a whole.
@@ -93,6 +101,7 @@ func (t *task) summarize(ctx context.Context, job *plan.SummaryJob, tables summa
 		task: t, job: job,
 		builder: summary.NewBuilder(tables, rangeOf(job.Times), int64(job.ExpectedRows), t.cfg.Hurry),
 	}
+	b.builder.MostBytes = job.MostBytes
 	for _, s := range job.Sources {
 		if err := b.addSource(ctx, s, made.Rows <= maxRereadRows); err != nil {
 			return err

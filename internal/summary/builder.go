@@ -16,6 +16,9 @@ const maxSummaryBytes = 192 << 20
 
 // A Builder makes one summary. It gives up any table or measure that would take too much memory, or that it can't make exactly. It is for one goroutine.
 type Builder struct {
+	// MostBytes may be set before the first input. A table is then left out if it is expected to take the summary past that, unless it is the first.
+	MostBytes int64
+
 	set    Set
 	times  sql.Range
 	events int64
@@ -47,12 +50,18 @@ func (b *Builder) begin(first *Directory) error {
 	if err != nil {
 		return err
 	}
+	var bytes float64
 	for i := range orders {
 		least := int64(1)
 		if first != nil {
 			least = max(first.Tables[i].Width, 1)
 		}
 		width := b.set[i].widthIn(b.times, b.events, least, b.hurry)
+		if more := bytes + b.set[i].bytesOf(float64(b.events)); i > 0 && b.MostBytes > 0 && more > float64(b.MostBytes) {
+			width = 0
+		} else if width != 0 {
+			bytes = more
+		}
 		b.widths, orders[i].Start, orders[i].MaxClasses = append(b.widths, width), b.times.Min, int(min(2*mostClassesOf(b.events), mostClasses))
 		if width != length {
 			orders[i].Width = width

@@ -36,6 +36,8 @@ type SummaryPolicy struct {
 	Quiet time.Duration
 	// A summary is made anew once one in RemovedShare of its rows is removed.
 	RemovedShare uint64
+	// The learned tables of a cell that lasts may take one in LearnedShare of its rows' bytes, if that is set.
+	LearnedShare uint64
 }
 
 // DefaultSummaries suits production, and HurriedSummaries lets small tests reach every path.
@@ -43,7 +45,7 @@ var (
 	DefaultSummaries = SummaryPolicy{
 		Widths: []time.Duration{day, time.Hour, time.Minute}, FinestLast: 150 * time.Minute,
 		DatasetRows: 8 * MaxRows, CellRows: 2 * KeepRows, FinestRows: MaxRows, ListRows: KeepRows, PieceRows: MaxRows * 3 / 2, JobRows: 32 * MaxRows,
-		Quiet: 15 * time.Second, RemovedShare: 100,
+		Quiet: 15 * time.Second, RemovedShare: 100, LearnedShare: 30,
 	}
 	HurriedSummaries = SummaryPolicy{
 		Widths: []time.Duration{day, time.Hour, time.Minute, 10 * time.Second}, FinestLast: 40 * time.Second,
@@ -117,6 +119,38 @@ func (p *SummaryPolicy) MostRemoved(s *shard.Summary) uint64 {
 	return min(s.Rows/p.RemovedShare, maxRemovedRows)
 }
 
+// A SummaryBasis stands for what a dataset's plan rests on, but for the time. Fresh blocks leave it as it is.
+type SummaryBasis struct {
+	latest        shard.BlockID
+	summaries     **shard.Summary
+	wishes        *shard.Wish
+	sets, deletes int
+	announcement  *shard.Predicate
+}
+
+// firstOf identifies a list that is replaced whenever it changes.
+func firstOf[T any](list []T) *T {
+	if len(list) == 0 {
+		return nil
+	}
+	return &list[0]
+}
+
+// BasisOf takes little time, however long the history.
+func (p *SummaryPolicy) BasisOf(d *shard.Dataset) SummaryBasis {
+	basis := SummaryBasis{
+		summaries: firstOf(d.Summaries), wishes: firstOf(d.Wishes()),
+		sets: len(d.SummarySets), deletes: len(d.Deletes), announcement: d.Announcement,
+	}
+	for _, b := range slices.Backward(d.Blocks) {
+		if p.Lists(b) {
+			basis.latest = b.ID
+			break
+		}
+	}
+	return basis
+}
+
 // A SummaryJob makes one summary, of its sources' rows and of the others that its blocks have in the cell.
 type SummaryJob struct {
 	Set   *shard.SummarySet
@@ -128,6 +162,8 @@ type SummaryJob struct {
 	Replaces []*shard.Summary
 	// ExpectedRows is how many the whole cell will have.
 	ExpectedRows uint64
+	// MostBytes, unless it is zero, is what its tables may take.
+	MostBytes int64
 	// Due is when its first new block came, if queries of the latest times are waiting for that. Otherwise it is zero.
 	Due logtypes.Time
 }
@@ -298,16 +334,21 @@ func (p *summaryPlanner) isSpent(s *shard.Summary) bool {
 	if len(s.Removed) == 0 {
 		return false
 	}
-	first, erased := p.dataset.DeletesFor(&shard.Block{Stamp: s.Position}), 0
+	first := p.dataset.DeletesFor(&shard.Block{Stamp: s.Position})
 	if s.RemovedRows() > p.MostRemoved(s) || len(first) == 0 {
 		return true
 	}
+	// It waits for nearly all of them, since the rewrite of a block voids a job that has read it.
+	var all, waiting uint64
 	for _, id := range s.Blocks {
-		if p.dataset.Block(id).Stamp >= first[0].Position {
-			erased++
+		b := p.dataset.Block(id)
+		rows := RowsIn(b, s.Times)
+		all += rows
+		if b.Stamp < first[0].Position {
+			waiting += rows
 		}
 	}
-	return 2*erased >= len(s.Blocks)
+	return waiting <= all/10
 }
 
 // lack is the rows of a cell that some summaries don't have.
@@ -342,6 +383,7 @@ func lackOf(c *cell, summaries []*shard.Summary) (l lack) {
 // planCell adds a job for a cell if one is due. It reports whether the cell lacks much, is in pieces, or is about to be made anew.
 func (p *summaryPlanner) planCell(c *cell) (isBusy bool) {
 	job := SummaryJob{Set: p.set, Times: c.times, ExpectedRows: p.expectedRows(c), Replaces: c.own}
+	job.MostBytes = p.mostBytes(c, job.ExpectedRows)
 	isSpent := slices.ContainsFunc(c.own, p.isSpent)
 	if !isSpent {
 		job.Sources = c.own
@@ -373,6 +415,18 @@ func (p *summaryPlanner) planCell(c *cell) (isBusy bool) {
 	}
 	p.plan.Filled = p.plan.Filled && !(inBulk && isQuiet)
 	return isSpent || hasEnded && (inBulk || len(c.own) > 1)
+}
+
+// mostBytes bounds the summaries that last, of the tables that nobody has asked for.
+func (p *summaryPlanner) mostBytes(c *cell, expectedRows uint64) int64 {
+	if !p.set.Learned || p.LearnedShare == 0 || c.tier == len(p.Widths)-1 {
+		return 0
+	}
+	var bytes, rows float64
+	for _, b := range c.blocks {
+		bytes, rows = bytes+float64(b.Bytes), rows+float64(b.Rows)
+	}
+	return 1 + int64(float64(expectedRows)*bytes/rows/float64(p.LearnedShare))
 }
 
 // wasJustPassed reports whether punctual rows have gone past the end of a cell that has just ended. Only late ones will follow.
