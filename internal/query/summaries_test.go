@@ -301,6 +301,22 @@ func TestAPanelThatSummariesServeScansNothingAndHasNoView(t *testing.T) {
 	}
 }
 
+func TestABusyPanelIsAnsweredFromSummariesAndThenItsViewIsBuiltFromThem(t *testing.T) {
+	t.Parallel()
+	s, _ := settledStage(t)
+	s.send(events(2000, s.clock.Load()))
+	const panel = "SELECT status, count(*), sum(bytes) FROM d GROUP BY 1"
+	node := s.nodes[0]
+	for range 2 {
+		if a := s.answer(panel); a.Stats.RowsScanned != 2000 {
+			t.Errorf("%d rows were scanned, want the fresh ones", a.Stats.RowsScanned)
+		}
+	}
+	tables := node.scanner.Summaries.Tables.Load()
+	s.eventually("a view is built from tables", func() bool { return node.views.Active() > 0 && node.scanner.Summaries.Tables.Load() > tables })
+	s.eventually("it answers", func() bool { s.answer(panel); return s.count(tally.Served) > 0 })
+}
+
 func TestAQueryWishesForItsTableAndThenAnyValueIsServed(t *testing.T) {
 	t.Parallel()
 	s, in := settledStage(t)

@@ -18,9 +18,9 @@ type Job struct {
 	rows                     int64
 	long, paced, forPanels   bool
 	// query is set for a job of BeginQuery, and oneStep for one of Scheduler.Acquire.
-	query, oneStep bool
-	builds         bool
-	costClass      CostClass
+	query, oneStep  bool
+	builds, bounded bool
+	costClass       CostClass
 }
 
 // Begin starts a job, which the caller must End.
@@ -97,6 +97,15 @@ func (j *Job) MarkBuild() {
 	j.builds = true
 }
 
+// MarkBounded is for a query whose cost does not grow with its rows. It stays short for longer, and so passes scans and builds.
+func (j *Job) MarkBounded() {
+	j.s.mu.Lock()
+	defer j.s.mu.Unlock()
+	j.bounded = true
+}
+
+func (j *Job) isWithinBound() bool { return j.bounded && j.used < boundedJob }
+
 // Priority is the one that the job began with, or was raised to.
 func (j *Job) Priority() admit.Priority {
 	j.s.mu.Lock()
@@ -146,7 +155,7 @@ func (j *Job) CouldWiden() bool {
 		return s.running[rule]+s.running[longRule] < s.longSlots()
 	case j.priority < admit.Upkeep && s.isCrowded(j.tenant, now) && (j.tenant.queueing() || s.hasCrowdsShare(j.tenant, open, now)):
 		return false
-	case j.used >= shortJob:
+	case j.used >= shortJob && !j.isWithinBound():
 		most = open.long
 	}
 	return s.busy() < most

@@ -16,6 +16,9 @@ import (
 // needs to be known of a query in advance: every job starts short.
 const shortJob = 30 * time.Millisecond
 
+// boundedJob takes the place of shortJob for a job that is marked as bounded.
+const boundedJob = 400 * time.Millisecond
+
 // A job that has used hugeJob gets a third of the slots at most, if requests of
 // several tenants have begun within company. The processors may be shared with
 // other roles, and their caches and memory always are.
@@ -235,7 +238,7 @@ func (s *Scheduler) classify(l *Slot) {
 		l.class = build
 	case j.priority == admit.Upkeep && doublings > 0:
 		l.class = longUpkeep
-	case doublings > 0:
+	case doublings > 0 && !j.isWithinBound():
 		l.class = long
 	case !j.oneStep && t.spent < shortJob && t.running[light]+len(t.waiters[light]) < max(s.slots/2, 1):
 		// Use is known only once a slot is given up, and some work can't yield for a second.

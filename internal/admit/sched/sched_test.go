@@ -76,6 +76,22 @@ func TestShortJobsDoNotWaitForLongOnesNorStarveThem(t *testing.T) {
 	})
 }
 
+func TestABoundedJobPassesLongOnesUntilItsBound(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		s := New(4, time.Now)
+		j := s.Begin(1, admit.New)
+		j.MarkBounded()
+		for used, want := range map[time.Duration]class{boundedJob - 1: light, boundedJob: long} {
+			j.used = used
+			slot := j.Slot()
+			s.classify(slot)
+			if slot.class != want {
+				t.Errorf("after %v it is of class %d, want %d", used, slot.class, want)
+			}
+		}
+	})
+}
+
 func TestAQuietTenantDoesNotWaitForABusyOnesShortJobs(t *testing.T) {
 	simtime.Test(t, func(t *testing.T) {
 		s := New(2, time.Now)

@@ -29,12 +29,16 @@ type Cover struct {
 	WhyNot error
 	// Summarized and Left guess the rows that tables stand for, and the others.
 	Summarized, Left int64
+	// KeepsResults may be set for a plan that is likely to come again, and has no view. See resultTag.
+	KeepsResults bool
 
 	scanner   *Scanner
 	job       *Job
 	snapshots []Snapshot
 	store     *retryingStore
 	uses      []*use
+	// window is the plan's range, or empty if only the blocks that are in wanted are.
+	window sql.Range
 	// wanted has, by snapshot, the times that are left of each block that a table stands in for. They ascend.
 	wanted []map[*shard.Block][]sql.Range
 }
@@ -64,25 +68,14 @@ var (
 
 // Cover reads the directories of the summaries that it needs. One that can't be read is passed over.
 func (s *Scanner) Cover(ctx context.Context, job *Job, snapshots []Snapshot) *Cover {
-	c := &Cover{scanner: s, job: job, snapshots: snapshots, WhyNot: errNoSummaries}
-	switch {
-	case job.NoResultCache:
-		c.WhyNot = errPlainScan
-	case HasSamples(snapshots):
-		c.WhyNot = errSamples
-	case slices.ContainsFunc(snapshots, func(s Snapshot) bool { return len(s.SummarySets) > 0 }):
-		c.Need, c.WhyNot = summary.NeedOf(job.Plan)
-	}
+	c := s.newCover(job, snapshots)
 	if c.Need == nil {
 		return c
 	}
-	c.store, c.wanted = &retryingStore{store: s.blobs, readTimeout: job.ReadTimeout}, make([]map[*shard.Block][]sql.Range, len(snapshots))
-	byLength := c.candidates()
-	for _, length := range slices.Backward(slices.Sorted(maps.Keys(byLength))) {
-		c.choose(ctx, slices.DeleteFunc(byLength[length], func(from *candidate) bool { return !c.isWanted(from) }))
-	}
+	c.window = job.Plan.Range
+	c.chooseAll(ctx, c.window)
 	for i := range snapshots {
-		for b := range snapshots[i].BlocksBetween(job.Plan.Range.Min, job.Plan.Range.Max) {
+		for b := range snapshots[i].BlocksBetween(c.window.Min, c.window.Max) {
 			for _, times := range c.wantedOf(i, b) {
 				c.Left += Part{Block: b, Within: times}.Rows()
 			}
@@ -91,22 +84,79 @@ func (s *Scanner) Cover(ctx context.Context, job *Job, snapshots []Snapshot) *Co
 	return c
 }
 
+// coverParts is Cover for just some parts, of different blocks. wanted then has what is left of each. It returns nil if no table stands for any row.
+func (s *Scanner) coverParts(ctx context.Context, job *Job, parts []Part) *Cover {
+	var from []*Snapshot
+	var snapshots []Snapshot
+	for _, p := range parts {
+		if len(p.Snapshot.Summaries) > 0 && p.Block.Level > 0 && !slices.Contains(from, p.Snapshot) {
+			from, snapshots = append(from, p.Snapshot), append(snapshots, *p.Snapshot)
+		}
+	}
+	c, hull := s.newCover(job, snapshots), sql.NoTime
+	if c.Need == nil {
+		return nil
+	}
+	for _, p := range parts {
+		if i := slices.Index(from, p.Snapshot); i >= 0 {
+			c.want(i, p.Block, []sql.Range{p.Within})
+			hull = sql.Range{Min: min(hull.Min, p.Within.Min), Max: max(hull.Max, p.Within.Max)}
+		}
+	}
+	c.chooseAll(ctx, hull)
+	if len(c.uses) == 0 {
+		return nil
+	}
+	return c
+}
+
+// leftOf returns the times of one of coverParts' parts that no table stands for.
+func (c *Cover) leftOf(p Part) []sql.Range {
+	for i := 0; c != nil && i < len(c.wanted); i++ {
+		if times, isKnown := c.wanted[i][p.Block]; isKnown {
+			return times
+		}
+	}
+	return []sql.Range{p.Within}
+}
+
+func (s *Scanner) newCover(job *Job, snapshots []Snapshot) *Cover {
+	c := &Cover{scanner: s, job: job, snapshots: snapshots, window: sql.NoTime, WhyNot: errNoSummaries}
+	switch {
+	case job.NoResultCache:
+		c.WhyNot = errPlainScan
+	case HasSamples(snapshots):
+		c.WhyNot = errSamples
+	case slices.ContainsFunc(snapshots, func(s Snapshot) bool { return len(s.SummarySets) > 0 }):
+		c.Need, c.WhyNot = summary.NeedOf(job.Plan)
+		c.store, c.wanted = &retryingStore{store: s.blobs, readTimeout: job.ReadTimeout}, make([]map[*shard.Block][]sql.Range, len(snapshots))
+	}
+	return c
+}
+
+// chooseAll goes from the longest summaries that reach into a range to the shortest.
+func (c *Cover) chooseAll(ctx context.Context, within sql.Range) {
+	byLength := c.candidates(within)
+	for _, length := range slices.Backward(slices.Sorted(maps.Keys(byLength))) {
+		c.choose(ctx, slices.DeleteFunc(byLength[length], func(from *candidate) bool { return !c.isWanted(from) }))
+	}
+}
+
 func timesOf(s *shard.Summary) sql.Range {
 	return sql.Range{Min: int64(s.Times.From), Max: int64(s.Times.To) - 1}
 }
 
 // candidates returns them by their lengths.
-func (c *Cover) candidates() map[logtypes.Time][]*candidate {
+func (c *Cover) candidates(within sql.Range) map[logtypes.Time][]*candidate {
 	byLength := map[logtypes.Time][]*candidate{}
 	for i := range c.snapshots {
 		snapshot := &c.snapshots[i]
 		for _, stored := range snapshot.SummarySets {
-			set, err := summary.ParseSet(stored.Spec)
-			if err != nil || !c.Need.MayUse(set) {
+			if !c.Need.MayUse(c.scanner.setOf(stored)) {
 				continue
 			}
 			for _, s := range snapshot.SummariesOf(stored.ID) {
-				if length := s.Times.To - s.Times.From; !timesOf(s).Intersect(c.job.Plan.Range).Empty() {
+				if length := s.Times.To - s.Times.From; !timesOf(s).Intersect(within).Empty() {
 					byLength[length] = append(byLength[length], &candidate{Summary: s, snapshot: i})
 				}
 			}
@@ -115,11 +165,29 @@ func (c *Cover) candidates() map[logtypes.Time][]*candidate {
 	return byLength
 }
 
+// setOf returns no tables for a set that this build can't read.
+func (s *Scanner) setOf(stored *shard.SummarySet) summary.Set {
+	const bytesPerByte = 8
+	set, isKept := s.sets.Get(stored.Spec)
+	if !isKept {
+		set, _ = summary.ParseSet(stored.Spec)
+		s.sets.Put(stored.Spec, set, bytesPerByte*len(stored.Spec))
+	}
+	return set
+}
+
+func (c *Cover) want(snapshot int, b *shard.Block, times []sql.Range) {
+	if c.wanted[snapshot] == nil {
+		c.wanted[snapshot] = map[*shard.Block][]sql.Range{}
+	}
+	c.wanted[snapshot][b] = times
+}
+
 func (c *Cover) wantedOf(snapshot int, b *shard.Block) []sql.Range {
 	if times, changed := c.wanted[snapshot][b]; changed {
 		return times
 	}
-	if times := c.snapshots[snapshot].Visible(b, c.job.Plan.Range); !times.Empty() {
+	if times := c.snapshots[snapshot].Visible(b, c.window); !times.Empty() {
 		return []sql.Range{times}
 	}
 	return nil
@@ -189,11 +257,8 @@ func (c *Cover) take(u *use) {
 	if len(parts) == 0 || rows < u.Work() && !c.scanner.hurry {
 		return
 	}
-	if c.wanted[u.snapshot] == nil {
-		c.wanted[u.snapshot] = map[*shard.Block][]sql.Range{}
-	}
 	for _, b := range u.blocks {
-		c.wanted[u.snapshot][b] = without(c.wantedOf(u.snapshot, b), u.times...)
+		c.want(u.snapshot, b, without(c.wantedOf(u.snapshot, b), u.times...))
 	}
 	c.uses, c.Summarized = append(c.uses, u), c.Summarized+rows
 }
@@ -231,17 +296,20 @@ func without(ranges []sql.Range, others ...sql.Range) []sql.Range {
 	return ranges
 }
 
-// rest returns what no table stands for: snapshots with the blocks that none has any row of, and the parts of the others.
+// mostLeftHere is how many rows are scanned without other nodes' help. A dashboard's panels all want the same ones, which are so decoded once.
+const mostLeftHere = 1 << 25
+
+// rest returns what no table stands for: snapshots with the blocks that other nodes may help with, and the parts of the others.
 func (c *Cover) rest() (untouched []Snapshot, parts []Part) {
 	for i := range c.snapshots {
 		snapshot := c.snapshots[i]
 		var blocks []*shard.Block
-		for b := range snapshot.BlocksBetween(c.job.Plan.Range.Min, c.job.Plan.Range.Max) {
-			times, touched := c.wanted[i][b]
-			if !touched {
+		for b := range snapshot.BlocksBetween(c.window.Min, c.window.Max) {
+			if _, touched := c.wanted[i][b]; !touched && b.Level > 0 && c.Left > mostLeftHere {
 				blocks = append(blocks, b)
+				continue
 			}
-			for _, within := range times {
+			for _, within := range c.wantedOf(i, b) {
 				parts = append(parts, Part{&c.snapshots[i], b, within})
 			}
 		}

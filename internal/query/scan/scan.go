@@ -22,6 +22,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/replay"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/summary"
 )
 
 // Snapshot is one shard's part of a dataset, at a position.
@@ -146,6 +147,7 @@ type Scanner struct {
 	criteria     *memo.Map[conditionKey, *engine.Criterion]
 	filtered     *memo.Map[shard.DatasetID, *fieldUses]
 	dictionaries *dictionaries
+	sets         *memo.Map[string, summary.Set]
 
 	// Summaries counts how those have been read.
 	Summaries SummaryCounts
@@ -158,6 +160,7 @@ type Scanner struct {
 func New(c *blockcache.Cache, blobs blockcache.Getter, workers int, dictionaryBytes int64, hurry bool) *Scanner {
 	return &Scanner{
 		cache: c, blobs: blobs, workers: workers, hurry: hurry, filtered: memo.New[shard.DatasetID, *fieldUses](filteredBytes),
+		sets:     memo.New[string, summary.Set](setBytes),
 		criteria: memo.New[conditionKey, *engine.Criterion](conditionBytes), dictionaries: newDictionaries(dictionaryBytes, hurry),
 	}
 }

@@ -123,7 +123,9 @@ func (s *buildStep) ordersOf(panes []policy.PaneOrder) []build.Order {
 			t = &build.Target{View: d.id, Plan: d.plan, Slices: p.Slices, Spreader: d.spreader}
 			if series := s.limits.SeriesOf(&d.View); series != nil {
 				t.Result = saved.ResultOf(d.plan, series.Resolution)
-				t.RemnantBytes = func(rows int64) int64 { return series.MaxBytes(d.plan, rows) }
+				if !d.Summarized {
+					t.RemnantBytes = func(rows int64) int64 { return series.MaxBytes(d.plan, rows) }
+				}
 			}
 			targets[p.Need] = t
 		}

@@ -22,20 +22,19 @@ func (set *viewSet) observe(q *query, shards []logtypes.Shard, at policy.Moment)
 	v, repeated := set.remember(q.job.Plan, at)
 	q.repeated = repeated
 	if v != nil {
-		v.Summarized = set.manager.limits.NeedsNoView(&v.View, q.coverage)
-		q.summarized = v.Summarized
+		v.NoteCoverage(q.coverage)
+		q.summarized, q.needsNoView = v.NeedsNone || v.Summarized && !v.Active && !q.job.WarmOnly, v.NeedsNone
+		v.ForRule = v.ForRule || q.job.CPU.Priority() == admit.Alert
 	}
 	if !repeated {
 		set.noteFirstSight(v, q, at)
 	}
-	if q.summarized {
+	switch {
+	case q.summarized:
 		set.deactivate(v)
 		v.standby = false
-	} else if v != nil {
-		v.ForRule = v.ForRule || q.job.CPU.Priority() == admit.Alert
-		if v.Active || set.admits(v, q, repeated, at) {
-			set.maintain(v, q, at.Now)
-		}
+	case v != nil && (v.Active || set.admits(v, q, set.firstSights.together, at)):
+		set.maintain(v, q, at.Now)
 	}
 	if policy.HasPaused(set.asked, at.Now) {
 		set.askedSince = at.Now
@@ -51,9 +50,9 @@ func (set *viewSet) observe(q *query, shards []logtypes.Shard, at policy.Moment)
 	return v
 }
 
-func (set *viewSet) admits(v *view, q *query, repeated bool, at policy.Moment) bool {
+func (set *viewSet) admits(v *view, q *query, together int, at policy.Moment) bool {
 	c := set.candidate(q.job.Plan, q)
-	c.Repeated, c.Standby, c.New = repeated, v.standby, q.job.CPU.Priority() == admit.New
+	c.Together, c.Repeated, c.Standby, c.New = together, q.repeated, v.standby, q.job.CPU.Priority() == admit.New
 	admission := set.manager.policy.Admit(&v.View, c, &set.capacity, at)
 	q.crowdedOut = admission == policy.CrowdedOut
 	return admission == policy.Admitted

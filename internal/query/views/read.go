@@ -33,12 +33,14 @@ func (m *Manager) Scan(ctx context.Context, job *scan.Job, snapshots []scan.Snap
 	summaries := m.newCoverer(ctx, job, snapshots)
 	queries := m.observe(job, snapshots, summaries)
 	m.wish(job, snapshots, slices.ContainsFunc(queries, func(q query) bool { return q.repeated }))
+	keepsResults := false
 	for i := range queries {
 		q := &queries[i]
-		if q.summarized {
-			job.CPU.NoteRepeating()
+		if q.summarized && !q.needsNoView && !job.Hedge {
+			defer m.admitLater(*q)
 		}
 		q.summarized = q.summarized || !job.WarmOnly && q.skipsBuild(summaries)
+		keepsResults = keepsResults || q.needsNoView && q.repeated
 		if q.view == nil && !job.WarmOnly && !q.summarized {
 			q.awaitCompany(ctx)
 		}
@@ -50,6 +52,10 @@ func (m *Manager) Scan(ctx context.Context, job *scan.Job, snapshots []scan.Snap
 	var scanning, waited bool
 	for _, q := range queries {
 		if q.summarized {
+			job.CPU.MarkBounded()
+			if q.needsNoView {
+				job.CPU.NoteRepeating()
+			}
 			unserved = append(unserved, q.snapshots...)
 			defer m.maybeAudit(&q)
 			continue
@@ -83,6 +89,7 @@ func (m *Manager) Scan(ctx context.Context, job *scan.Job, snapshots []scan.Snap
 	if len(unserved) < len(snapshots) {
 		summaries = m.newCoverer(ctx, job, unserved)
 	}
+	summaries.cover().KeepsResults = keepsResults
 	result, err := summaries.cover().Scan(ctx)
 	if err != nil {
 		return scan.Result{}, err
@@ -100,8 +107,8 @@ type query struct {
 	view      *view // nil if there is none
 	// coverage is that of the whole job, unless its window is short.
 	coverage policy.Coverage
-	// repeated says that the query has come before, and summarized that summaries answer it in place of a view.
-	repeated, summarized bool
+	// repeated says that the query has come before. summarized says that summaries answer this run, and needsNoView that they will the next.
+	repeated, summarized, needsNoView bool
 	// scanning is set if it has one of waiting.places, and waited if it is in waiting.count.
 	scanning, waited bool
 	// crowdedOut is set if it would have a view, but for its set's capacity.
@@ -113,7 +120,7 @@ type query struct {
 
 func (m *Manager) observe(job *scan.Job, snapshots []scan.Snapshot, summaries *coverer) (queries []query) {
 	var coverage policy.Coverage
-	if m.limits.SeriesOf(new(policy.NewView(job.Plan))) != nil {
+	if m.limits.IsLong(job.Plan) {
 		coverage = summaries.coverage() // It reads blobs, which must not be done under a set's lock.
 	}
 	byShard := make(map[logtypes.Shard]*scan.Snapshot, len(snapshots))
@@ -132,7 +139,6 @@ func (m *Manager) observe(job *scan.Job, snapshots []scan.Snapshot, summaries *c
 				q.set = set
 				if job.Hedge {
 					q.view = set.find(job.Plan)
-					q.summarized = m.limits.NeedsNoView(new(policy.NewView(job.Plan)), coverage)
 				} else {
 					q.view = set.observe(&q, shards, at)
 				}

@@ -6,7 +6,10 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/lanternwatch/shardlog/internal/admit"
+	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/query/scan"
 	"github.com/lanternwatch/shardlog/internal/query/views/grid"
@@ -28,15 +31,43 @@ func (m *Manager) newCoverer(ctx context.Context, job *scan.Job, snapshots []sca
 	c := &coverer{cover: sync.OnceValue(func() *scan.Cover { return m.cfg.Scanner.Cover(ctx, job, snapshots) })}
 	c.coverage = sync.OnceValue(func() policy.Coverage {
 		coverage := policy.Coverage{Summarized: c.cover().Summarized, Left: c.cover().Left}
-		recent := sql.Range{Min: job.Plan.Now - policy.RecentRows, Max: job.Plan.Now}
-		for i := 0; i < len(snapshots) && coverage.Summarized > 0; i++ {
-			for b := range snapshots[i].BlocksBetween(recent.Min, recent.Max) {
-				coverage.Recent += scan.Part{Block: b, Within: recent}.Rows()
-			}
+		if coverage.Summarized > 0 {
+			coverage.Recent = recentRows(job.Plan.Now, snapshots)
 		}
 		return coverage
 	})
 	return c
+}
+
+func recentRows(now int64, snapshots []scan.Snapshot) (rows int64) {
+	recent := sql.Range{Min: now - policy.RecentRows, Max: now}
+	for i := range snapshots {
+		for b := range snapshots[i].BlocksBetween(recent.Min, recent.Max) {
+			rows += scan.Part{Block: b, Within: recent}.Rows()
+		}
+	}
+	return rows
+}
+
+// admitLater offers a view to a query that summaries have just answered, once its dashboard's other panels have been too.
+func (m *Manager) admitLater(q query) {
+	q.set.mu.Lock()
+	together, shards := q.set.firstSights.together, q.set.shards
+	q.set.mu.Unlock()
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	m.spawn(func(ctx context.Context) {
+		if !beat.Sleep(ctx, policy.ViewDelay) {
+			return
+		}
+		at := m.moment()
+		m.withSet(q.set.setKey, shards, func(set *viewSet) {
+			v := set.find(q.job.Plan)
+			if set == q.set && v != nil && !v.Active && !v.NeedsNone && !v.standby && set.admits(v, &q, together, at) {
+				set.maintain(v, &q, at.Now)
+			}
+		})
+	})
 }
 
 // skipsBuild reports whether the query is to be answered from summaries while it has no view that is built. An alert's build is soon done.
@@ -47,7 +78,7 @@ func (q *query) skipsBuild(c *coverer) bool {
 	if o, maintained := q.look(); q.view != nil && maintained && !o.cold {
 		return false
 	}
-	return c.coverage().SparesWait()
+	return c.coverage().Serves()
 }
 
 // A note is a record about summaries that nobody waits for. about tells it from the shard's others.
@@ -89,20 +120,47 @@ func (m *Manager) DropSummary(id shard.DatasetID, in logtypes.Shard, s *shard.Su
 	m.write(note{id, in, s.Blob.Name(in)}, &shard.DropSummaries{Dataset: id, Blobs: []shard.BlobID{s.Blob}})
 }
 
+// An askedTable is a dataset's table, by the hash of its spec.
+type askedTable struct {
+	dataset shard.DatasetID
+	spec    uint64
+}
+
+// An asker is the query that first asked for a table. It is shared once another has.
+type asker struct {
+	plan   sql.Fingerprint
+	window policy.View
+	shared bool
+}
+
+// isShared notes that a plan asks for a table.
+func (m *Manager) isShared(id shard.DatasetID, table summary.Set, plan *sql.Plan) bool {
+	key := askedTable{id, xxh3.HashString(table.Encode())}
+	first, isKnown := m.askers.Get(key)
+	next := asker{plan.Fingerprint, policy.NewView(plan), first.shared || isKnown && (first.plan != plan.Fingerprint || !first.window.Matches(plan))}
+	m.askers.Put(key, next, 1)
+	return next.shared
+}
+
 // wish tells compactors of the table that would answer a query, whether or not they have it.
 func (m *Manager) wish(job *scan.Job, snapshots []scan.Snapshot, repeated bool) {
 	if job.Hedge || !slices.ContainsFunc(snapshots, func(s scan.Snapshot) bool { return len(s.SummarySets) > 0 }) {
 		return
 	}
 	need, err := summary.NeedOf(job.Plan)
-	if err != nil {
+	isLong := m.limits.IsLong(job.Plan)
+	if err != nil || !isLong && !need.HasCuts() {
 		return
 	}
-	window, wishes := m.limits.WishWindow(job.Plan, need.HasCuts(), repeated)
-	if !wishes {
+	w := policy.Wish{Plan: job.Plan, HasThreshold: need.HasCuts(), Repeated: repeated, Shared: m.isShared(job.Dataset, need.Wish(0), job.Plan)}
+	if isLong {
+		w.Recent = recentRows(job.Plan.Now, snapshots)
+	}
+	if !m.limits.Wishes(w) {
 		return
 	}
-	table := need.Wish(window)
+	past := grid.Past(job.Plan.Range, job.Plan.Now)
+	table := need.Wish(past.Max - past.Min)
 	spec, now := table.Encode(), logtypes.TimeOf(m.cfg.Now())
 	for i := range snapshots {
 		if snapshots[i].NeedsWish(spec, now) {

@@ -31,6 +31,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/place"
+	"github.com/lanternwatch/shardlog/internal/query/memo"
 	"github.com/lanternwatch/shardlog/internal/query/scan"
 	"github.com/lanternwatch/shardlog/internal/query/views/policy"
 	"github.com/lanternwatch/shardlog/internal/query/views/saved"
@@ -94,6 +95,7 @@ type Manager struct {
 	audits      auditPace
 	waiting     waiting
 	notes       notes
+	askers      *memo.Map[askedTable, asker]
 
 	// open ends when Run does, which then waits for background.
 	open       context.Context
@@ -125,7 +127,7 @@ func New(cfg Config, logger *slog.Logger) *Manager {
 		Writer: cfg.Writer, Scanner: cfg.Scanner, NewlyHidden: cfg.NewlyHidden,
 		SearchRows: m.limits.SearchRows, DeletedRows: m.limits.DeletedRows, Counts: &m.counts, Logger: logger,
 	})
-	m.notes.pending = map[note]bool{}
+	m.notes.pending, m.askers = map[note]bool{}, memo.New[askedTable, asker](policy.MaxTablesAsked)
 	m.sets = map[setKey]*viewSet{}
 	m.grouping.Store(new(place.NewGrouping(1, cfg.Hurry)))
 	slots := cfg.CPU.Slots()

@@ -31,7 +31,7 @@ func (set *viewSet) isWarmFor(plan *sql.Plan) bool {
 	set.mu.Lock()
 	defer set.mu.Unlock()
 	v := set.find(plan)
-	return v != nil && (v.Summarized || v.Active && !v.Cold)
+	return v != nil && (v.NeedsNone || v.Active && !v.Cold)
 }
 
 // readWarm is read for a query that may wait for an advance, as any must after a delete, but for no build.

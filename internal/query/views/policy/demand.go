@@ -74,8 +74,8 @@ type View struct {
 	Active, Cold bool
 	// ForRule is set once a query has come with the priority of alerts. Awaited says that a query is under way.
 	ForRule, Awaited bool
-	// Summarized is set while summaries answer the query in place of a view.
-	Summarized bool
+	// Summarized is set while summaries serve the query, and NeedsNone while they do so about as cheaply as a view would.
+	Summarized, NeedsNone bool
 	// Swept is set once a build has left remnants for its slices.
 	Swept bool
 }

@@ -65,9 +65,9 @@ func (z *Limits) SeriesOf(v *View) *Series {
 	return &z.series[slices.IndexFunc(z.series, func(s Series) bool { return reach <= s.reach })]
 }
 
-// IsSaved reports whether a view's query has come often enough for its results to be saved.
+// IsSaved reports whether a view's query has come often enough for its results to be saved. What summaries serve is not.
 func (z *Limits) IsSaved(v *View) bool {
-	return z.SeriesOf(v) != nil && (v.Runs >= savedRuns || v.Swept && v.Runs >= sweptRuns)
+	return z.SeriesOf(v) != nil && !v.Summarized && (v.Runs >= savedRuns || v.Swept && v.Runs >= sweptRuns)
 }
 
 // DelaysSaving reports whether queries are waiting for the view's first build, so that its set should save nothing yet.

@@ -1,52 +1,72 @@
 package policy
 
 import (
+	"time"
+
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/query/views/grid"
 	"github.com/lanternwatch/shardlog/internal/sql"
 )
 
-// This file decides between a view and summaries. A view costs a scan of the whole window, and then one of each new row. Summaries cost
-// a scan of the rows that they leave, at each run: the newest, the late ones, and those at the window's start.
+// This file decides between a view and summaries. Summaries answer at once, but each run scans the rows that they leave: the newest,
+// the late ones, and those at the window's start. A view takes in each of those once. So a busy dataset's panel is first answered
+// from summaries, and then gets a view, which is built from them too.
 
 const (
-	// RecentRows are those of so long, which is a few times what a view would take in between two runs.
+	// RecentRows are those of so long. Summaries are not expected to have them yet.
 	RecentRows = 90 * value.Second
-	// A view is not worth building for fewer than buildShare runs, unless each would leave over mostLeft rows.
-	buildShare, mostLeft = 16, 1 << 24
-	// A query that has done without a view gets one only when it leaves reluctance times as many.
-	reluctance = 3
+	// Summaries serve a query if they leave only those, or no more than they have and than mostLeft.
+	mostLeft = 1 << 25
+	// A query needs no view if they leave it fewRows, and one in fewShare of what they have. One that has
+	// done without a view gets one only when they leave reluctance times as many.
+	fewRows, fewShare, reluctance = 1 << 20, 8, 2
+	// ViewDelay lets the panels of a dashboard be answered before their views are built.
+	ViewDelay = time.Second
+	// A dataset is busy if it has so many RecentRows.
+	busyRows = 1 << 19
+	// MaxNotes bounds the wishes, and the like, that a node is writing at once. MaxTablesAsked bounds those that it remembers being asked for.
+	MaxNotes, MaxTablesAsked = 256, 1 << 15
 )
 
 // A Coverage guesses a query's rows that summaries stand for, and the others. Recent counts the dataset's RecentRows.
 type Coverage struct{ Summarized, Left, Recent int64 }
 
-// SparesWait reports whether a query should rather be answered from summaries than wait for its view's first build.
-func (c Coverage) SparesWait() bool {
-	return c.Summarized > 0 && (c.Left <= c.Recent || c.Left <= min(c.Summarized, 2*mostLeft))
+// Serves reports whether a query should rather be answered from summaries than wait for a build. Its view then needs no slices.
+func (c Coverage) Serves() bool {
+	return c.Summarized > 0 && (c.Left <= c.Recent || c.Left <= min(c.Summarized, mostLeft))
 }
 
-// NeedsNoView reports whether summaries answer a query about as cheaply as a view would. An alert's window is so short that they don't.
-func (z *Limits) NeedsNoView(v *View, c Coverage) bool {
-	most := max(c.Recent, min(c.Summarized/buildShare, mostLeft))
-	if v.Summarized {
+// IsLong reports whether a plan's window is so long that its coverage matters even while it has a view. An alert's is not.
+func (z *Limits) IsLong(plan *sql.Plan) bool { return z.SeriesOf(new(NewView(plan))) != nil }
+
+// NoteCoverage takes in that of a run whose window IsLong.
+func (v *View) NoteCoverage(c Coverage) {
+	most := min(fewRows, c.Summarized/fewShare)
+	if v.NeedsNone {
 		most *= reluctance
 	}
-	return z.SeriesOf(v) != nil && c.Summarized > 0 && c.Left <= most
+	v.Summarized, v.NeedsNone = c.Serves(), c.Summarized > 0 && c.Left <= most
 }
 
-// WishWindow returns the length of window for which a query should wish for a table, or false if it should not. A table is filled
-// in for all history, so a threshold must have been asked for twice. An alert's says what panels will ask for, but it has no use for other tables.
-func (z *Limits) WishWindow(plan *sql.Plan, hasThreshold, repeated bool) (length int64, wishes bool) {
-	past, v := grid.Past(plan.Range, plan.Now), NewView(plan)
-	if hasThreshold {
-		return past.Max - past.Min, repeated
+// A Wish describes a query that a table could answer.
+type Wish struct {
+	Plan *sql.Plan
+	// HasThreshold says that the table is good only for the plan's constants, and Repeated that the query has come before.
+	HasThreshold, Repeated bool
+	// Shared says that another query, or this one over another window, has asked for the same table.
+	Shared bool
+	Recent int64
+}
+
+// Wishes reports whether a query should wish for its table. That is filled in for all history, and then costs something for each new event.
+// In a busy dataset one panel of minutes is better off with its view. An alert has no use for a table, but its threshold says what panels will ask for.
+func (z *Limits) Wishes(w Wish) bool {
+	if !z.IsLong(w.Plan) {
+		return w.HasThreshold && w.Shared
 	}
-	return past.Max - past.Min, z.SeriesOf(&v) != nil
+	isCheap := w.Recent < busyRows || LengthOf(w.Plan.Range, w.Plan.Now) == LongWindow
+	return w.Shared || isCheap && (w.Repeated || !w.HasThreshold)
 }
-
-// MaxNotes bounds the wishes, and the like, that a node is writing at once.
-const MaxNotes = 256
 
 // AuditedPart returns all of a summary's times, or if it has too many rows to scan, a part that its table may have as a cell. random is not negative.
 func AuditedPart(cell sql.Range, rows, random int64) sql.Range {
