@@ -17,11 +17,17 @@ const (
 	kernelThreads  = "kernel threads"
 )
 
+// devices says which disk and network the run uses.
+type devices struct {
+	Disk      string `required:"" type:"existingdir" help:"A folder on the nodes' disk."`
+	Interface string `default:"eth0" help:"The network interface that leads to the other machines."`
+}
+
 // A kernel reads /proc. It is not safe for concurrent use.
 type kernel struct {
 	proc   procfs.FS
 	blocks blockdevice.FS
-	dir    string // on the disk whose free space counts
+	devices
 
 	// Processes and threads come and go, so totals grow by each one's change since its last reading.
 	totals  map[string]processes
@@ -29,10 +35,10 @@ type kernel struct {
 	waitsOf map[int]float64 // by thread
 }
 
-func newKernel(dir string) (*kernel, error) {
+func newKernel(d devices) (*kernel, error) {
 	proc, procErr := procfs.NewDefaultFS()
 	blocks, blocksErr := blockdevice.NewDefaultFS()
-	return &kernel{proc: proc, blocks: blocks, dir: dir, totals: map[string]processes{}}, errors.Join(procErr, blocksErr)
+	return &kernel{proc: proc, blocks: blocks, devices: d, totals: map[string]processes{}}, errors.Join(procErr, blocksErr)
 }
 
 // machine fails only without the processors' times. Other counters that this kernel lacks stay zero.
@@ -73,21 +79,15 @@ func (k *kernel) addDisks(m *machine) {
 		}
 	}
 	var space unix.Statfs_t
-	if unix.Statfs(k.dir, &space) == nil {
+	if unix.Statfs(k.Disk, &space) == nil {
 		m.DiskFree = float64(space.Bavail) * float64(space.Bsize)
 	}
 }
 
-// addNetwork counts hardware interfaces only, since a tunnel would count its bytes again.
 func (k *kernel) addNetwork(m *machine) {
 	interfaces, _ := k.proc.NetDev()
-	for name, i := range interfaces {
-		if _, err := os.Stat(filepath.Join("/sys/class/net", name, "device")); err == nil {
-			m.Sent += float64(i.TxBytes)
-			m.Received += float64(i.RxBytes)
-			m.PacketsSent += float64(i.TxPackets)
-		}
-	}
+	i := interfaces[k.Interface]
+	m.Sent, m.Received, m.PacketsSent = float64(i.TxBytes), float64(i.RxBytes), float64(i.TxPackets)
 	if self, err := k.proc.Self(); err == nil {
 		if snmp, err := self.Snmp(); err == nil && snmp.RetransSegs != nil {
 			m.Resent = *snmp.RetransSegs

@@ -18,9 +18,9 @@ import (
 )
 
 type sampleCommand struct {
+	devices
 	Out        string        `required:"" type:"existingdir" help:"This machine's folder of records."`
 	For        time.Duration `default:"1h" help:"When to stop, unless a signal comes first."`
-	Disk       string        `default:"/" help:"A folder on the disk whose free space to record."`
 	Cluster    string        `type:"existingfile" help:"The cluster file, without TLS. Leave it out on a generator's machine."`
 	Host       string        `help:"This machine's name in it."`
 	ProfileAt  []int64       `placeholder:"UNIX" help:"When to begin a CPU profile of each node."`
@@ -39,7 +39,7 @@ func (c *sampleCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	kernel, err := newKernel(c.Disk)
+	kernel, err := newKernel(c.devices)
 	if err != nil {
 		return err
 	}

@@ -21,11 +21,11 @@ import (
 )
 
 type speedsCommand struct {
+	devices
 	Out     string `required:"" type:"existingdir" help:"This machine's folder of records."`
-	Disk    string `required:"" type:"existingdir" help:"A folder on the disk to measure. It needs 1 GB free."`
 	Listen  string `required:"" placeholder:"ADDRESS" help:"Where to take another machine's bytes."`
 	Peer    string `required:"" placeholder:"ADDRESS" help:"The next machine's --listen. The machines form a ring, so that each sends as much as it receives."`
-	StartAt int64  `required:"" placeholder:"UNIX" help:"When all machines begin. They take 20 s."`
+	StartAt int64  `required:"" placeholder:"UNIX" help:"When all machines begin. They take 20 s, and 1 GB of disk."`
 }
 
 // speeds is what a machine can do with all of its cores at work, while all others do the same.
@@ -53,7 +53,7 @@ const (
 type step func() (int, error)
 
 func (c *speedsCommand) Run(ctx context.Context) error {
-	kernel, err := newKernel(c.Disk)
+	kernel, err := newKernel(c.devices)
 	if err != nil {
 		return err
 	}
@@ -73,24 +73,24 @@ func (c *speedsCommand) Run(ctx context.Context) error {
 	var s speeds
 	cores, next := runtime.GOMAXPROCS(0), time.Unix(c.StartAt, 0)
 	for _, m := range []struct {
-		workers   int
-		each      bool // the rate is one worker's
-		newStep   func() (step, error)
-		rate, cpu *float64
+		workers int
+		each    bool // the rate is one worker's
+		newStep func() (step, error)
+		rate    *float64
 	}{
-		{cores, true, multiply, &s.Multiplies, nil},
-		{cores, true, decompress, &s.Decompressed, nil},
-		{cores, false, copyMemory, &s.Copied, nil},
-		{1, false, writeAndSync(file, syncBytes, syncBytes), &s.Written, nil},
-		{1, false, writeAndSync(file, 4096, 1), &s.Syncs, nil},
-		{cores, true, c.talk(modeEcho), &s.RoundTrips, &s.CPUPerTrip},
-		{2, false, c.talk(modeDiscard), &s.Sent, &s.CPUPerByte},
+		{cores, true, multiply, &s.Multiplies},
+		{cores, true, decompress, &s.Decompressed},
+		{cores, false, copyMemory, &s.Copied},
+		{1, false, writeAndSync(file, syncBytes, syncBytes), &s.Written},
+		{1, false, writeAndSync(file, 4096, 1), &s.Syncs},
+		{cores, true, c.talk(modeEcho), &s.RoundTrips},
+		{2, false, c.talk(modeDiscard), &s.Sent},
 	} {
 		if !cluster.Sleep(ctx.Done(), next) {
 			return ctx.Err()
 		}
 		next = next.Add(slot)
-		rate, cpu, err := measure(kernel, m.workers, m.newStep)
+		rate, before, after, err := measure(kernel, m.workers, m.newStep)
 		if err != nil {
 			return err
 		}
@@ -98,8 +98,13 @@ func (c *speedsCommand) Run(ctx context.Context) error {
 		if m.each {
 			*m.rate /= float64(m.workers)
 		}
-		if m.cpu != nil {
-			*m.cpu = cpu
+		// A machine may receive more or less than it sends, so bytes are counted at its interface.
+		busy, bytes := after.working()-before.working(), max(1, after.Sent-before.Sent+after.Received-before.Received)/2
+		switch m.rate {
+		case &s.Sent:
+			s.CPUPerByte = busy / bytes
+		case &s.RoundTrips:
+			s.CPUPerTrip = busy / (rate * measureFor.Seconds())
 		}
 	}
 	cluster.Sleep(ctx.Done(), next.Add(slot)) // A slower machine may still be sending here.
@@ -107,15 +112,15 @@ func (c *speedsCommand) Run(ctx context.Context) error {
 	return errors.Join(err, os.WriteFile(filepath.Join(c.Out, speedsFile), text, 0o644))
 }
 
-// measure returns all workers' work a second, and the machine's CPU time for each unit of it.
-func measure(kernel *kernel, workers int, newStep func() (step, error)) (rate, cpu float64, err error) {
+// measure returns all workers' work a second, and the machine's counters around it.
+func measure(kernel *kernel, workers int, newStep func() (step, error)) (rate float64, before, after machine, err error) {
 	steps := make([]step, workers)
 	var group errgroup.Group
 	for i := range steps {
 		group.Go(func() (err error) { steps[i], err = newStep(); return err })
 	}
 	if err := group.Wait(); err != nil {
-		return 0, 0, err
+		return 0, before, after, err
 	}
 	before, beforeErr := kernel.machine()
 	began := time.Now()
@@ -135,7 +140,7 @@ func measure(kernel *kernel, workers int, newStep func() (step, error)) (rate, c
 	err = group.Wait()
 	after, afterErr := kernel.machine()
 	work := float64(max(1, done.Load()))
-	return work / time.Since(began).Seconds(), (after.working() - before.working()) / work, errors.Join(err, beforeErr, afterErr)
+	return work / time.Since(began).Seconds(), before, after, errors.Join(err, beforeErr, afterErr)
 }
 
 func multiply() (step, error) {
