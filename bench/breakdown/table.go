@@ -79,8 +79,8 @@ func (c *tableCommand) Run() error {
 	t.machines("Generators", t.generators)
 	t.bytes()
 	t.processes()
-	t.stages("ingest", "ingest_seconds_count")
-	t.stages("query", "query_duration_seconds_count")
+	t.stages("batch", "ingest", "ingest_seconds_count", "api.(*server).survive")
+	t.stages("query", "query", "query_duration_seconds_count", "query/leaf.(*Leaf).Serve")
 	t.slowest()
 	return nil
 }
@@ -103,6 +103,8 @@ func format(v float64) string {
 		return ""
 	case math.IsInf(v, 1):
 		return "never"
+	case v == 0:
+		return "0"
 	case math.Abs(v) >= 100:
 		return strconv.FormatFloat(v, 'f', 0, 64)
 	case math.Abs(v) >= 10:
@@ -283,26 +285,19 @@ func (t *tables) processes() {
 }
 
 // stages applies Little's law: the mean time at a place is the mean number of requests there, over their rate.
-func (t *tables) stages(role, counter string) {
+// It counts the goroutines that are within one function. A query has one of them for each node that it asks.
+func (t *tables) stages(request, role, counter, within string) {
 	requests := spreadOf(t.hosts, func(w *window) float64 { return w.metricRate(role, counter) }).sum()
 	waiting := map[string]float64{}
 	for _, w := range t.hosts {
-		for place, mean := range w.goroutines(role, placeOfRequest) {
+		for place, mean := range w.goroutines(role, within) {
 			waiting[place] += mean
 		}
 	}
-	t.head("Where calls to "+role+" nodes were", "Calls at once", "ms of a mean call")
+	t.head("Where a "+request+" was", "At once", "ms of the mean "+request)
 	for _, place := range largest(slices.Sorted(maps.Keys(waiting)), 8, func(place string) float64 { return waiting[place] }) {
 		t.row("`"+place+"`", waiting[place], 1e3*waiting[place]/requests)
 	}
-}
-
-// placeOfRequest names the two innermost functions of a goroutine that serves the API.
-func placeOfRequest(functions []string) string {
-	if !slices.ContainsFunc(functions, func(f string) bool { return strings.HasPrefix(f, "api.(*server).survive") }) {
-		return ""
-	}
-	return strings.Join(functions[max(0, len(functions)-2):], " > ")
 }
 
 func (w *window) slowQueries() float64 {

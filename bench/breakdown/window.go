@@ -69,18 +69,19 @@ func (w *window) meanMillis(role, histogram string) float64 {
 	return 1e3 * w.metricRate(role, histogram+"_sum") / w.metricRate(role, histogram+"_count")
 }
 
-// goroutines returns the mean number of a node's goroutines at each place that is not "".
-func (w *window) goroutines(role string, placeOf func(functions []string) string) map[string]float64 {
+// goroutines returns the mean number of a node's goroutines within a function, by their two innermost functions.
+func (w *window) goroutines(role, within string) map[string]float64 {
 	means, taken := map[string]float64{}, 0.0
 	for _, s := range w.within {
 		if stacks := s.Nodes[role].Stacks; stacks != nil {
 			taken++
 			for stack, count := range stacks {
-				means[placeOf(strings.Split(stack, ";"))] += float64(count)
+				if functions := strings.Split(stack, ";"); slices.Contains(functions, within) {
+					means[strings.Join(functions[max(0, len(functions)-2):], " > ")] += float64(count)
+				}
 			}
 		}
 	}
-	delete(means, "")
 	for place := range means {
 		means[place] /= taken
 	}
