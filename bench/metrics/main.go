@@ -95,6 +95,9 @@ func measure(ctx context.Context, system string, expected []answer) (_ []answer,
 	if _, err := r.costOf("history", func() error { return r.fill(ctx, rounds) }); err != nil {
 		return nil, err
 	}
+	if err := r.checkCount(ctx); err != nil {
+		return nil, err
+	}
 	answers, err := r.whileLive(ctx, rounds, expected)
 	if err != nil {
 		return nil, err
@@ -102,6 +105,20 @@ func measure(ctx context.Context, system string, expected []answer) (_ []answer,
 	bytes, err := r.storedBytes(ctx)
 	fmt.Printf("  %.2f bytes a sample in one copy, of %d samples; %d requests were sent again\n", float64(bytes)/float64(r.sent.Load()), r.sent.Load(), r.retries.Load())
 	return answers, err
+}
+
+// checkCount has Shardlog count all its samples in SQL, which must first look for repeats among them.
+func (r *run) checkCount(ctx context.Context) error {
+	if r.pids["query"] == nil {
+		return nil
+	}
+	began := time.Now()
+	reply, _, err := r.call(ctx, http.MethodPost, r.queryURL+"/v1/query", []byte(`{"sql": "SELECT count(*) FROM metrics", "timeout": "5m"}`), "Content-Type", "application/json")
+	if err == nil && !strings.Contains(string(reply), fmt.Sprintf("[[%d]]", r.sent.Load())) {
+		err = fmt.Errorf("%d samples were sent, and SQL gives %.200s", r.sent.Load(), reply)
+	}
+	fmt.Printf("  SQL counts them all in %.1f s\n", time.Since(began).Seconds())
+	return err
 }
 
 // costOf prints the CPU for each sample that was sent during some work, and returns the cores that were used.

@@ -45,6 +45,8 @@ type run struct {
 	columns func(*task) []int
 	// borrows says that visit keeps nothing of those columns.
 	borrows bool
+	// bySeries says that the blocks' rows tell nothing of the work, so that the scheduler must not learn a speed from them.
+	bySeries bool
 	// findsNewlyHidden has each task's newlyHidden filled in.
 	findsNewlyHidden bool
 
@@ -101,6 +103,9 @@ func (r *run) do(ctx context.Context, tasks []task) error {
 		work, rows = work+int(t.rowsToRead()), rows+t.Rows()
 	}
 	close(w.cold)
+	if r.bySeries {
+		rows = 0
+	}
 	if err := r.CPU.Admit(ctx, rows); err != nil {
 		return err
 	}

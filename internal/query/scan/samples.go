@@ -64,7 +64,7 @@ func (b *SampleBlock) Series(ctx context.Context) (block.VisibleSeries, error) {
 // Its job needs no Plan. If a block can't be read, the error has a *BlockError.
 func (s *Scanner) EachSampleBlock(ctx context.Context, job *Job, parts []Part, visit func(context.Context, *SampleBlock) error) error {
 	r := s.newRun(job, nil)
-	r.workers, r.borrows = 1, true
+	r.workers, r.borrows, r.bySeries = 1, true, true
 	r.columns = func(*task) []int { return nil }
 	var b SampleBlock
 	r.visit = func(ctx context.Context, _ *worker, t *task) error {

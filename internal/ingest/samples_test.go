@@ -1,0 +1,67 @@
+package ingest
+
+import (
+	"bytes"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/simtime"
+	"github.com/lanternwatch/shardlog/internal/base/version"
+	"github.com/lanternwatch/shardlog/internal/event"
+	"github.com/lanternwatch/shardlog/internal/event/samples"
+)
+
+func sampleRequest(id string, millis int64) Request {
+	var w samples.Writer
+	w.Add([]samples.Label{{Name: "id", Value: id}}, millis, 1)
+	r := request("", "")
+	r.Format, r.Body, r.Text, r.Tally = event.RemoteWrite1, new(bytes.Buffer), w.Bytes(), new(samples.Tally)
+	return r
+}
+
+func TestSamplesAreRefusedUntilVersion4(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		wantCode(t, c.node(Config{ClusterVersion: func() version.Cluster { return version.V3 }}), acme, sampleRequest("a", 1), apierr.Unavailable)
+		if _, blocks := c.saved(); blocks != 0 {
+			t.Errorf("%d blocks were saved", blocks)
+		}
+	})
+}
+
+func TestSamplesThatComeTogetherWithEventsAndBadSamplesAreEachSavedAsWhatTheyAre(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		n := c.node(Config{ClusterVersion: func() version.Cluster { return version.V4 }})
+		_, err := n.Ingest(t.Context(), acme, sampleRequest("first", 1))
+		c.must(err)
+		c.slowBlobs(50 * time.Millisecond)
+		const each = 20
+		for _, kinds := range []int{1, 3} {
+			var senders sync.WaitGroup
+			for i := range each * kinds {
+				senders.Go(func() {
+					id := fmt.Sprint(kinds, "-", i)
+					r := []Request{sampleRequest(id, 1), one(id), sampleRequest(id, -1)}[i%kinds]
+					receipt, err := n.Ingest(t.Context(), acme, r)
+					if isBad := i%kinds == 2; isBad != (err == ErrNoSamples) || !isBad && receipt.Events != 1 || r.Tally != nil && r.Tally.Saved+r.Tally.Rejected != 1 {
+						t.Errorf("request %s: %+v, %+v, %v", id, receipt, r.Tally, err)
+					}
+				})
+			}
+			senders.Wait()
+			if _, blocks := c.saved(); kinds == 1 && blocks > each/2 {
+				t.Errorf("%d requests took %d blocks", each, blocks)
+			}
+		}
+		spots, _ := c.saved()
+		for id, places := range spots {
+			if len(places) != 1 || len(spots) != 1+3*each {
+				t.Fatalf("%v is in %v, and %d ids are saved", id, places, len(spots))
+			}
+		}
+	})
+}
