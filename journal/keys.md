@@ -33,3 +33,5 @@ arrival and its own time (`TestKeys`).
 **Deletes.** The home shard remembers the key and the list of shards. Other shards remember the home
 position, and the highest one that they have forgotten, so they can refuse a very old copy without
 comparing two shards' clocks.
+
+**Later.** [Receipts were packed, and are written once](receipts-once.md).

@@ -31,3 +31,5 @@ A node was willing until a poll failed, and a poll that is blocked never fails (
 | **The same, but only a rule that this node has seen to be quick counts, and only if the node finishes nothing else** | Chosen. The standby has no such evidence, so rules move once at most |
 
 A query that outlives its own timeout counts for any rule. A node that finishes some evaluations and hangs on others keeps its rules, and those say `unknown` after two periods.
+
+**Later.** While a shard has no rules, only its first two ranked nodes poll it every 10 s, and the other five every 20 s: see [upkeep in a fleet](fleet-upkeep.md).
