@@ -82,7 +82,7 @@ var plantedBugs = []plantedBug{
 	{history.Names, "a shrunken dataset stops reading shards that still hold blocks", "dataset/settings.go",
 		"inUse[i] = q.Blocks > 0", "inUse[i] = false", kills},
 	{history.Errors, "a repeat is compared with more of its hash than its receipt keeps", "idempotency/content.go", " || r.Tail == tail.Shortened()", "", kills},
-	{history.Errors, "a checkpoint's image leaves out its receipt files", "shard/catalog.go",
+	{history.Recovers, "a reader loads a checkpoint without its receipt files", "shard/catalog.go",
 		"	return c, nil\n}\n\nfunc (c *Catalog) advance", "c.ReceiptFiles = nil\nreturn c, nil\n}\n\nfunc (c *Catalog) advance", kills + " --require=receipt_files_total"},
 	{history.Keys, "a repeat is told that it was first", "ingest/ingest.go", "Duplicate: true}", "Duplicate: false}", kills},
 	{history.Exact, "a deletion vector is taken to cover later deletes", "replay/hide.go",
