@@ -118,6 +118,7 @@ These are one story, oldest first.
 | [Compaction against deletes](compaction-against-deletes.md) | A compaction commits past a delete, and is not redone. | Stands. Its schedule of erasure was **replaced** by the next page. |
 | [Lazy erasure](lazy-erasure.md) | Erase within a set time, a week by default, and the delete's text too. | Stands. |
 | [Deletion vectors](deletion-vectors.md) | Search for a delete's rows once, and save them. | Stands. |
+| [Keeping summaries](keeping-summaries.md) | The shard carries each summary's list of blocks through compaction, and deleted rows are saved beside it. | Stands. |
 | [Regrouping](regrouping.md) | Part closed hours by a hash of the field that deletes name, where that will pay. | Stands. |
 | [Proving erasure](proving-erasure.md) | A delete is listed until every blob node has erased it. Only names that may be data are forgotten. | Stands. |
 | [Trimming and collection](trimming-and-collection.md) | One floor in the shard's state, from checkpoints and pins. | Stands. |
