@@ -134,3 +134,30 @@ func TestStoredHistoryOfSummaries(t *testing.T) {
 	h.add(h.home, Applied, &Mark{})
 	fixture.Lines(t, "summaries.history", h.lines)
 }
+
+// The output has the hidden block's rows. The summary never counted them, and its correction would subtract them.
+func TestASummaryListsNoOutputWithAHiddenInputsRows(t *testing.T) {
+	h := newSummaryHistory(t)
+	summary, readAt := h.save(Applied, h.summary(0, 4, 1)), h.last
+	second := Interval{start.Add(time.Minute), start.Add(2 * time.Minute)}
+	h.add(h.home, Applied, &Delete{Dataset: h.id, Where: "time", Covers: second, KeyWindow: window, Meaning: Meaning{Dialect: 1}})
+	output := h.upload(5, 0, 2*time.Minute-1)
+	output.Rows = h.state().Block(1).Rows // so that only the hidden input tells
+	h.add(h.home, Applied, &Compaction{Dataset: h.id, Stamp: readAt, Inputs: []BlockID{1, 2}, Outputs: []Upload{output}})
+	h.expectGarbage(summary)
+}
+
+// The slower job's rows include the first delete's, which would then be subtracted twice.
+func TestACorrectionCountsOnlyFromWhereItBegan(t *testing.T) {
+	h := newSummaryHistory(t)
+	from := h.last
+	summary := h.save(Applied, h.summary(0, 4, 1))
+	correction := func(kept uint8) *CorrectSummaries {
+		removal := Correction{Removal: Removal{Blob: h.blob(), Rows: 1}, Kept: kept}
+		return &CorrectSummaries{Dataset: h.id, Through: h.last, Summaries: []CorrectedSummary{{Blob: summary, From: from, Correction: removal}}}
+	}
+	h.delete("host = 'a'")
+	h.add(h.home, Applied, correction(0))
+	h.delete("host = 'b'")
+	h.add(h.home, Stale, correction(1))
+}
