@@ -29,7 +29,7 @@ const (
 	summaryTimeout           = 10 * time.Minute
 	// A job that has failed rests for restAfterSummary, and for at least failureShare times as long as it took.
 	restAfterSummary, failureShare = 10 * time.Second, 10
-	// builderBytes is what a job is taken to need.
+	// builderBytes is the memory that a job should have, for which fewer run at once.
 	builderBytes = 128 << 20
 	// maxRemembered bounds the specs that are kept parsed, and the wishes that were declined.
 	maxRemembered = 1 << 14
@@ -68,7 +68,9 @@ const (
 // keeper keeps the summaries of the shards that this compactor is first for.
 type keeper struct {
 	*Node
-	parsed map[string]summary.Set // only run uses it
+	// jobBytes bounds the memory of one job's tables.
+	jobBytes int
+	parsed   map[string]summary.Set // only run uses it
 	// freed has a value once a job has ended.
 	freed chan struct{}
 
@@ -107,6 +109,7 @@ func (s summaryStock) plus(other summaryStock) summaryStock {
 func newKeeper(n *Node) *keeper {
 	k := &keeper{Node: n, freed: make(chan struct{}, 1), shards: map[logtypes.Shard]*keptShard{}, resting: map[summaryKey]time.Time{}}
 	slots := max(min(n.cores.Slots(), int(n.cfg.MemoryBytes/2/builderBytes)), 1)
+	k.jobBytes = int(n.cfg.MemoryBytes) / 2 / slots
 	k.free = [laneCount]int{latestLane: slots + 1, historyLane: (slots + 1) / 2, correctionLane: 4, recordLane: 8}
 	return k
 }

@@ -101,7 +101,7 @@ func (t *task) build(ctx context.Context, job *plan.SummaryJob, tables summary.S
 		task: t, job: job,
 		builder: summary.NewBuilder(tables, rangeOf(job.Times), int64(job.ExpectedRows), t.cfg.Hurry),
 	}
-	b.builder.MostBytes = job.MostBytes
+	b.builder.MostBytes, b.builder.MostMemory = job.MostBytes, t.keeper.jobBytes
 	for _, s := range job.Sources {
 		if err := b.addSource(ctx, s, made.Rows <= maxRereadRows); err != nil {
 			return err

@@ -87,6 +87,29 @@ func (n *classNode) child(coder *keyCoder, only *sql.Expr) *classNode {
 	return c
 }
 
+// leave takes away a user. A node that has no other goes too.
+func (n *classNode) leave() {
+	for ; n != nil; n = n.parent {
+		n.users--
+		if n.users > 0 || n.parent == nil {
+			return
+		}
+		n.parent.children = slices.DeleteFunc(n.parent.children, func(c *classNode) bool { return c == n })
+	}
+}
+
+// bytes is the memory of the node, and of the nodes and keys above it, which others may share.
+func (n *classNode) bytes() (total int) {
+	const perClass, perSlot, perValue = 16, 16, 96
+	for ; n.parent != nil; n = n.parent {
+		total += perClass*len(n.pairs) + perSlot*len(n.slots) + 4*len(n.direct)
+		if n.coder != nil {
+			total += perValue*len(n.coder.values) + n.coder.bytes
+		}
+	}
+	return total
+}
+
 func (n *classNode) overflows() bool {
 	return n.parent != nil && (n.coder != nil && n.coder.overflows() || n.parent.overflows())
 }

@@ -30,6 +30,8 @@ type Tabulation struct {
 // A Tabulator makes several tables of classes of the same events. It is for one goroutine at a time.
 type Tabulator struct {
 	Tables []*Table
+	// MaxBytes, if set, bounds the memory of all tables together. The largest is given up to keep it so.
+	MaxBytes int
 
 	env    agg.Env
 	coders []*keyCoder
@@ -45,6 +47,8 @@ type Table struct {
 	node   *classNode
 	events agg.RowCounter
 	states []agg.Aggregator
+	// bytes is the memory that it took when it last grew.
+	bytes int
 }
 
 // NewTabulator returns one that has a table for each order.
@@ -167,6 +171,7 @@ func (t *Tabulator) scan(ctx context.Context, b Block, within sql.Range, tables 
 			pass.all = rows
 			if table.node.number(&pass) {
 				table.add(s, standIn)
+				t.keepWithinMemory()
 			}
 			s.Err = cmp.Or(s.Err, t.env.Err)
 			return s.Err == nil && table.node != nil
@@ -187,7 +192,7 @@ func (table *Table) add(s *vector.Scanner, standIn func(measure int, own agg.Agg
 	if len(n.rows) == 0 {
 		return
 	}
-	s.OneGroup = n.len() == 1
+	s.OneGroup, table.bytes = n.len() == 1, n.bytes()
 	table.events.Grow(n.len())
 	standIn(-1, &table.events).Add(s, n.rows, &n.classes)
 	for i, state := range table.states {
@@ -201,13 +206,28 @@ func (table *Table) add(s *vector.Scanner, standIn func(measure int, own agg.Agg
 		// A warning belongs to the queries that select its event, and only a scan can tell which those are.
 		if s.Warnings != 0 || state.Size() > table.MaxBytes {
 			table.GiveUpMeasure(i)
+		} else {
+			table.bytes += state.Size()
 		}
+	}
+}
+
+func (t *Tabulator) keepWithinMemory() {
+	total := 0
+	for _, table := range t.Tables {
+		total += table.bytes
+	}
+	for t.MaxBytes > 0 && total > t.MaxBytes {
+		largest := slices.MaxFunc(t.Tables, func(a, b *Table) int { return cmp.Compare(a.bytes, b.bytes) })
+		total -= largest.bytes
+		largest.GiveUp()
 	}
 }
 
 // GiveUp stops the making of the table.
 func (table *Table) GiveUp() {
-	table.node, table.events = nil, agg.RowCounter{}
+	table.node.leave()
+	table.node, table.events, table.bytes = nil, agg.RowCounter{}, 0
 	clear(table.states)
 }
 

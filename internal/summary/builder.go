@@ -18,6 +18,8 @@ const maxSummaryBytes = 192 << 20
 type Builder struct {
 	// MostBytes may be set before the first input. A table is then left out if it is expected to take the summary past that, unless it is the first.
 	MostBytes int64
+	// MostMemory may be set likewise. The largest tables are given up to stay within it.
+	MostMemory int
 
 	set    Set
 	times  sql.Range
@@ -68,6 +70,7 @@ func (b *Builder) begin(first *Directory) error {
 		}
 	}
 	b.tabulator = engine.NewTabulator(orders)
+	b.tabulator.MaxBytes = b.MostMemory
 	for i, t := range b.tabulator.Tables {
 		if b.widths[i] == 0 {
 			t.GiveUp()

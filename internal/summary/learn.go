@@ -64,6 +64,7 @@ func (l *sampler) measure(set Set) {
 		return
 	}
 	t := engine.NewTabulator(append(orders, engine.Tabulation{MaxClasses: 1}))
+	t.MaxBytes = mostMeasureBytes
 	l.err = t.Scan(l.ctx, l.sample, sql.AllTime, t.Tables)
 	var events int64
 	for _, n := range t.Tables[len(set)].Events() {
