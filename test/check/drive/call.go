@@ -66,6 +66,9 @@ func (d *Driver) call(op *history.Op, r request, reply any) {
 		return
 	}
 	op.Status, op.RetryAfter = resp.StatusCode, resp.Header.Get("Retry-After") != ""
+	if op.Status == http.StatusNoContent && r.path == remoteWritePath {
+		op.Status = http.StatusOK
+	}
 	if date, err := http.ParseTime(resp.Header.Get("Date")); err == nil {
 		op.Skewed = date.Sub(op.Returned.Time()).Abs() > time.Hour
 	}

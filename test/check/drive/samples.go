@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lanternwatch/shardlog/bench/oracle"
 	"github.com/lanternwatch/shardlog/test/check/history"
 	"github.com/lanternwatch/shardlog/test/standin"
 )
@@ -18,7 +19,7 @@ import (
 // The feature history.Samples keeps its samples in the dataset that PromQL reads by default, beside its lane's.
 // No request has a key. A scrape comes again at any later time, in other company and by any protocol, and so to any shard.
 
-const samplesDataset, samplesRule = "metrics", "/v1/alerts/has-samples"
+const samplesDataset, samplesRule, remoteWritePath = "metrics", "/v1/alerts/has-samples", "/api/v1/write"
 
 var firstScrape = time.Date(2020, 1, 1, 0, 0, 0, 0, time.UTC)
 
@@ -48,6 +49,7 @@ func (d *Driver) samplingClients(withWriters bool) []client {
 	clients := []client{
 		onceThere(time.Second, 4, d.readSamplesInPromQL), onceThere(time.Second, 4, d.readSamplesInSQL),
 		onceThere(time.Second, 4, d.countSamples), onceThere(300*time.Millisecond, 8, d.compareSeries), onceThere(time.Second, 1, d.watchSamples),
+		onceThere(300*time.Millisecond, 8, d.refreshPanel),
 	}
 	if !withWriters {
 		return clients
@@ -80,14 +82,18 @@ func (d *Driver) writeScrapes(rng *rand.Rand, l *lane, scrapes ...history.Scrape
 	op := history.Op{Kind: history.Sample, Dataset: l.index, Protocol: otlp, Sampling: &history.Sampling{Sent: scrapes}}
 	r := request{node: d.ingestNode(rng), method: "POST", path: "/v1/metrics", token: l.token, body: gaugeAsJSON(samples), timeout: anyTimeout(rng)}
 	if version := rng.IntN(3); version > 0 {
-		op.Protocol, r.path = fmt.Sprint("remote write ", version), "/api/v1/write"
+		op.Protocol, r.path = fmt.Sprint("remote write ", version), remoteWritePath
 		r.body, r.header = standin.RemoteWrite(version, samples)
+	}
+	r.replied = func(h http.Header) {
+		shard, _ := strconv.Atoi(h.Get("Shardlog-Shard"))
+		if position, err := strconv.ParseUint(h.Get("Shardlog-Position"), 10, 64); err == nil {
+			op.Sampling.Positions = map[oracle.Shard]oracle.Position{oracle.Shard(shard): oracle.Position(position)}
+		}
 	}
 	var reply []byte
 	d.call(&op, r, &reply)
-	if op.Status == http.StatusNoContent {
-		op.Status = http.StatusOK
-	} else if bytes.Contains(reply, []byte("partialSuccess")) {
+	if bytes.Contains(reply, []byte("partialSuccess")) {
 		op.Status, op.Message = http.StatusInternalServerError, string(reply)
 	}
 	d.record.Add(&op)
@@ -154,19 +160,31 @@ type promSeries struct {
 	Values [][2]any
 }
 
-func (d *Driver) askPromQL(rng *rand.Rand, l *lane, expr string) (*history.Op, []promSeries) {
+// askPromQL makes a range query if the form has a step.
+func (d *Driver) askPromQL(rng *rand.Rand, l *lane, form url.Values) (*history.Op, []promSeries) {
 	op := &history.Op{Kind: history.Sample, Dataset: l.index, Protocol: "promql", Sampling: new(history.Sampling)}
-	var reply struct{ Data struct{ Result []promSeries } }
-	path := "/api/v1/query?" + url.Values{"query": {expr}}.Encode()
+	var reply struct {
+		Data      struct{ Result []promSeries }
+		Positions map[oracle.Shard]oracle.Position
+	}
+	path := "/api/v1/query?" + form.Encode()
+	if form.Has("step") {
+		path = "/api/v1/query_range?" + form.Encode()
+	}
 	d.call(op, request{node: d.queryNode(rng), method: "GET", path: path, token: l.token, timeout: 4 * time.Second}, &reply)
+	op.Sampling.Positions = reply.Positions
 	return op, reply.Data.Result
 }
 
 func (d *Driver) askAboutSamples(rng *rand.Rand, l *lane, sql string) (*history.Op, [][]any) {
 	op := &history.Op{Kind: history.Sample, Dataset: l.index, Sampling: new(history.Sampling)}
-	var answer struct{ Rows [][]any }
+	var answer struct {
+		Rows      [][]any
+		Positions map[oracle.Shard]oracle.Position
+	}
 	body := map[string]string{"sql": sql}
 	d.call(op, request{node: d.queryNode(rng), method: "POST", path: "/v1/query", token: l.token, body: body, timeout: 4 * time.Second}, &answer)
+	op.Sampling.Positions = answer.Positions
 	return op, answer.Rows
 }
 
@@ -177,7 +195,23 @@ func number(cell any) float64 {
 }
 
 func (d *Driver) readSamplesInPromQL(rng *rand.Rand, l *lane) {
-	op, result := d.askPromQL(rng, l, "scraped"+allScrapes)
+	d.recordPoints(d.askPromQL(rng, l, url.Values{"query": {"scraped" + allScrapes}}))
+}
+
+// refreshPanel asks again and again for a sliding range, with a step at each scrape. A node may have kept most of those steps.
+func (d *Driver) refreshPanel(rng *rand.Rand, l *lane) {
+	const steps = 200
+	last := int(l.scraper.last.Load()) + rng.IntN(3)
+	first := max(0, last-steps)
+	op, result := d.askPromQL(rng, l, url.Values{
+		"query": {"scraped"}, "step": {"1s"}, "lookback_delta": {"500ms"},
+		"start": {timeOf(first).Format(time.RFC3339)}, "end": {timeOf(last).Format(time.RFC3339)},
+	})
+	op.Sampling.Steps = [2]int{first, last}
+	d.recordPoints(op, result)
+}
+
+func (d *Driver) recordPoints(op *history.Op, result []promSeries) {
 	var found finding
 	for _, series := range result {
 		for _, point := range series.Values {
@@ -215,7 +249,7 @@ func (d *Driver) compareSeries(rng *rand.Rand, l *lane) {
 	count := func(series int) string {
 		return fmt.Sprintf(`sum(count_over_time(scraped{series="%d"}%s))`, series, allScrapes)
 	}
-	op, result := d.askPromQL(rng, l, count(1)+" - "+count(2)+` or vector(NaN)`)
+	op, result := d.askPromQL(rng, l, url.Values{"query": {count(1) + " - " + count(2) + " or vector(NaN)"}})
 	for _, series := range result {
 		op.Sampling.Differences = append(op.Sampling.Differences, fmt.Sprint(series.Value[1]))
 	}

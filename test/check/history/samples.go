@@ -1,5 +1,7 @@
 package history
 
+import "github.com/lanternwatch/shardlog/bench/oracle"
+
 // The feature Samples writes scrapes. Each has a number, a second of its own, and one sample for each of SampleSeries series.
 // A scrape has two editions, of which the second has the greater values.
 
@@ -24,6 +26,10 @@ type Sampling struct {
 	DeletesBelow int `json:",omitzero"`
 	// Found has a text for each series, with a character for each scrape.
 	Found []string `json:",omitempty"`
+	// Steps, if set, are the first and the last scrape of the range query that Found is from.
+	Steps [2]int `json:",omitzero"`
+	// Positions has the place of a write that was told it, or else those of an answer.
+	Positions map[oracle.Shard]oracle.Position `json:",omitempty"`
 	// Count is that of all the samples.
 	Count *int `json:",omitzero"`
 	// Differences are between the counts of two series, which one query read by a selector each.

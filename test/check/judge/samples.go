@@ -32,7 +32,7 @@ func (v *Verdict) checkSamples() {
 			s.writes = append(s.writes, make([][]scrapeWrite, max(0, scrape.Number+1-len(s.writes)))...)
 			isSaved := func(w scrapeWrite) bool { return w.OK() }
 			if op.OK() && slices.ContainsFunc(s.writes[scrape.Number], isSaved) {
-				paths["a scrape came again by "+op.Protocol]++
+				paths["a scrape came again by "+op.Protocol] += len(op.Sampling.Positions)
 			}
 			s.writes[scrape.Number] = append(s.writes[scrape.Number], scrapeWrite{op, scrape.Edition})
 		}
@@ -72,13 +72,15 @@ func (v *Verdict) checkSamples() {
 	} {
 		v.require(path, paths[path])
 	}
+	v.require("a range query reused steps", int(v.counters()["query_reused_steps_total"]))
 	v.require("blocks of samples were merged", int(v.counters()["compaction_sample_blocks_total"]))
 	v.require("a query passed over repeated samples", int(v.counters()["query_repeated_samples_total"]))
 }
 
 // editions returns the edition that a read must find at least, or zero, and a bit for each that it may find.
 func (s *sampling) editions(scrape, series int, read *history.Op) (least int, possible uint) {
-	if scrape >= len(s.writes) {
+	steps := read.Sampling.Steps
+	if scrape >= len(s.writes) || steps[1] != 0 && (scrape < steps[0] || scrape > steps[1]) {
 		return 0, 0
 	}
 	for _, w := range s.writes[scrape] {
@@ -89,10 +91,16 @@ func (s *sampling) editions(scrape, series int, read *history.Op) (least int, po
 				isDeleted = isDeleted || w.OK() && w.Returned < del.Sent && del.OK() && del.Returned < read.Sent
 			}
 		}
-		if w.Sent < read.Returned && !isDeleted {
+		mayBeIn, mustBeIn := w.Sent < read.Returned, w.OK() && w.Returned < read.Sent
+		for shard, position := range w.Sampling.Positions {
+			if readAt, isRead := read.Sampling.Positions[shard]; isRead {
+				mayBeIn, mustBeIn = mayBeIn && position <= readAt, mustBeIn || position <= readAt
+			}
+		}
+		if mayBeIn && !isDeleted {
 			possible |= 1 << w.edition
 		}
-		if w.OK() && w.Returned < read.Sent && !mayBeDeleted {
+		if mustBeIn && !mayBeDeleted {
 			least = max(least, w.edition)
 		}
 	}
@@ -118,9 +126,9 @@ func (v *Verdict) checkFound(s *sampling, read *history.Op) (deleted int) {
 			case found == history.WrongValue:
 				fault = "has a value that was never sent"
 			case int(found-history.NoSample) < least:
-				fault = fmt.Sprintf("is of edition %c, where 0 is absent, though %d was acknowledged", found, least)
+				fault = fmt.Sprintf("is of edition %c, where 0 is absent, though %d was saved", found, least)
 			case found != history.NoSample && possible&(1<<(found-history.NoSample)) == 0:
-				fault = fmt.Sprintf("is of edition %c, which was deleted or not yet sent", found)
+				fault = fmt.Sprintf("is of edition %c, which was deleted or not saved by those positions", found)
 			case series != history.DeletedSeries && found != at(kept, scrape):
 				fault = "is not of the same request as the scrape's other samples"
 			case found == history.NoSample && possible == 0 && at(kept, scrape) != history.NoSample:
