@@ -43,6 +43,7 @@ const (
 var guardedCalls = map[string]guardedCall{
 	"POST /v1/datasets/{dataset}/events":             {"ingest", `[{"n": 1}]`, 403},
 	"POST /v1/logs":                                  {"ingest", otlpLogs, 403},
+	"POST /v1/metrics":                               {"ingest", `{}`, 403},
 	"POST /v1/traces":                                {"ingest", otlpTraces, 403},
 	"POST /loki/api/v1/push":                         {"ingest", `{"streams": [{"stream": {"job": "a"}, "values": [["1800000000000000001", "line"]]}]}`, 403},
 	"POST /api/v1/write":                             {"ingest", emptySnappy, 403},

@@ -89,7 +89,7 @@ scrape_configs:
 remote_write:
   - url: %s/api/v1/write
     authorization: {credentials: %q}
-    queue_config: {min_shards: 2, max_samples_per_send: 40, batch_send_deadline: 100ms, max_backoff: 200ms, retry_on_http_429: true}
+    queue_config: {min_shards: 2, max_samples_per_send: 40, batch_send_deadline: 100ms, max_backoff: 200ms}
     %s
 `
 

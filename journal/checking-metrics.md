@@ -1,0 +1,34 @@
+# Checking metrics
+
+## Prometheus's suite
+
+The first trial ran a local engine over the cluster's rows. That checks storage, but not the cluster's own engine, parameters or replies. `test/promql` loads by remote write, in two requests that overlap, and asks `/api/v1/query` and `query_range`.
+
+Some cases need what the cluster lacks. A list of them would go stale, and leaving out whatever the cluster refuses would let it choose its own test. So each case first runs on two local engines: the suite's, and one with only float samples and the cluster's flags. It is left out just if they differ.
+
+With Prometheus 0.315.1, **1,349 cases run and pass, and 894 are left out.** Of those, 23 are in the file on start timestamps and 8 in that on dropping names late, both of which are flags that Prometheus has off. The others meet native histograms, as far as a sample of them showed. The run takes about 22 CPU-seconds.
+
+## A real Prometheus
+
+It scrapes counters that reset, series that go stale, and NaN and the infinities. It writes through lost replies, a cut link, and three rounds of killed nodes, one of which stops the logs. Then every raw sample, twelve range queries and four lists must be equal.
+
+CI uses Debian's 2.42, so the queries avoid `rate` and short windows, whose meaning changed in version 3. conda-forge had only 2.34. Remote write 2 was checked once with 3.15, built from its Go module with `-tags remove_all_sd`, through `SHARDLOG_PROMETHEUS`.
+
+## The fault checker
+
+The feature `samples` sends each scrape again at any time, by any of three protocols, and in two editions, so that the rule of the greatest value matters. A write's receipt and an answer's positions say exactly whether it must be in that answer. Writes without a reply, and deletes, are judged by the times of the calls.
+
+| Planted bug | Caught |
+| --- | --- |
+| SQL counts repeats | Yes. This one runs in CI |
+| SQL looks for repeats in each node's shards alone | Yes |
+| The lesser of two values wins | Yes |
+| A range query keeps steps of which it has new blocks | Yes |
+| A range query keeps the steps of deleted samples | Yes |
+| PromQL takes a missing shard to be empty | **No.** With three log nodes, a cut takes the home shard along with the others |
+
+The last has a test of its own in `test/alerts`, with one copy of each log.
+
+## What a user's queries found
+
+`max_over_time(m[10y:1ms])` killed both query nodes, one after the other: the engine makes room for every step of a subquery before it counts any sample. `max_over_time(vector(1)[1d:1ms])` took 6.4 GB and ran for 20 s past a timeout of 2 s. Neither the suite nor the checker asks such things. Queries are now charged from their text before they run.
