@@ -139,7 +139,7 @@ func (n *classNode) number(p *classPass) bool {
 	}
 	p.Taken = taken
 	n.pair()
-	if n.keeps(p) {
+	if n.kept != nil || p.shares && n.users > 1 {
 		if n.kept == nil {
 			n.kept = spareKept.Get().(*[]uint32)
 			*n.kept = slices.Grow((*n.kept)[:0], p.Header.Rows)[:p.Header.Rows]
@@ -148,8 +148,6 @@ func (n *classNode) number(p *classPass) bool {
 	}
 	return true
 }
-
-func (n *classNode) keeps(p *classPass) bool { return p.shares && n.users > 1 }
 
 // take sets the rows alone.
 func (n *classNode) take(p *classPass) bool {
