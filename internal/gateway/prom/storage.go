@@ -3,7 +3,6 @@ package prom
 import (
 	"cmp"
 	"context"
-	"slices"
 	"sort"
 
 	"github.com/prometheus/prometheus/model/histogram"
@@ -83,6 +82,7 @@ func (q *querier) Select(_ context.Context, _ bool, hints *storage.SelectHints, 
 	}
 	withSamples, labelCopies := hints.Func != "series", 2+int(q.cost.labelGrowth/freeLabelGrowth)
 	var builder labels.ScratchBuilder
+	var order seriesOrder
 	var err error
 	set.selection, err = q.reader.Select(q.ctx, selectorOf(matchers, hints.Start, hints.End), withSamples, func(found []series.Label) int {
 		builder.Reset()
@@ -91,12 +91,13 @@ func (q *querier) Select(_ context.Context, _ bool, hints *storage.SelectHints, 
 		}
 		s := oneSeries{set, builder.Labels(), len(set.all)}
 		set.all = append(set.all, s)
+		order.add(found)
 		return bytesPerSeries + labelCopies*int(s.labels.ByteSize()) + int(set.steps)*bytesPerPoint
 	})
 	if err != nil {
 		return storage.ErrSeriesSet(q.fail(err))
 	}
-	slices.SortFunc(set.all, func(a, b oneSeries) int { return labels.Compare(a.labels, b.labels) })
+	set.order = order.sorted()
 	return set
 }
 
@@ -113,6 +114,7 @@ type seriesSet struct {
 	*snapshot
 	selection *series.Selection
 	all       []oneSeries
+	order     []sortEntry
 	passed    int
 	// The engine evaluates each series at so many steps, and a sample is in the windows of overlap of those.
 	steps, overlap int64
@@ -123,7 +125,7 @@ func (s *seriesSet) Next() bool {
 	return s.passed <= len(s.all)
 }
 
-func (s *seriesSet) At() storage.Series                { return &s.all[s.passed-1] }
+func (s *seriesSet) At() storage.Series                { return &s.all[s.order[s.passed-1].series] }
 func (s *seriesSet) Err() error                        { return nil }
 func (s *seriesSet) Warnings() annotations.Annotations { return nil }
 
