@@ -243,6 +243,8 @@ func testLimitsOfPromQL(t *testing.T, c *harness.Cluster, me caller) {
 			return nil
 		})
 	}
+	limit(`{"query_memory_bytes": 5000000}`)
+	eventually(`count(label_replace(m, "z", "`+strings.Repeat("z", 6000)+`", "i", ".*"))`, http.StatusUnprocessableEntity, "more memory")
 	limit(`{"query_series": 1000}`)
 	eventually(`count(m) + count(m{i="1"})`, http.StatusUnprocessableEntity, "query_series")
 	eventually("count(m)", http.StatusOK, `"1000"`)

@@ -18,7 +18,8 @@ const (
 	// maxSubquerySteps bounds the evaluations of one subquery, and bytesPerStep is what each takes with no series.
 	maxSubquerySteps, bytesPerStep = 1 << 20, 4 * bytesPerPoint
 	// maxSeriesWork bounds the values in all of one series' windows together, to some seconds of work.
-	maxSeriesWork = 2e9
+	maxSeriesWork  = 2e9
+	maxStringBytes = 16 << 10
 	// maxLabelGrowth bounds how many times nested functions may repeat a label's value. Growth up to freeLabelGrowth is not charged.
 	maxLabelGrowth, freeLabelGrowth = 1024, 16
 )
@@ -45,16 +46,18 @@ type cost struct {
 	bytes int64
 	// labelGrowth is the most times that it repeats a label's value.
 	labelGrowth int64
+	// labelBytes is the most that its own strings may add to a series' labels.
+	labelBytes int64
 }
 
 // costOf takes a statement whose durations have been worked out.
-func costOf(statement *parser.EvalStmt, textBytes int) (c cost, err error) {
+func costOf(statement *parser.EvalStmt) (c cost, err error) {
 	steps := 1.0
 	if statement.Interval > 0 {
 		steps += float64(statement.End.Sub(statement.Start) / statement.Interval)
 	}
 	err = c.add(statement.Expr, float64(statement.End.Sub(statement.Start)), steps, 1)
-	c.bytes += c.labelGrowth * int64(textBytes)
+	c.bytes += c.labelBytes
 	return c, err
 }
 
@@ -71,6 +74,11 @@ func (c *cost) add(node parser.Node, span, steps float64, growth int64) error {
 		if steps > maxSubquerySteps {
 			return apierr.New(apierr.QueryTooLarge, "a subquery would take %.0f steps, and may take %d: give it a longer step", steps, maxSubquerySteps)
 		}
+	case *parser.StringLiteral:
+		if len(n.Val) > maxStringBytes {
+			return apierr.New(apierr.QueryTooLarge, "a string that is given to a function may have %d bytes", maxStringBytes)
+		}
+		c.labelBytes += growth * int64(len(n.Val))
 	case *parser.Call:
 		growth *= repetitions(n)
 		if growth > maxLabelGrowth {

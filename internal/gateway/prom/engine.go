@@ -170,7 +170,7 @@ func (e *Engine) run(s *snapshot, req Request, use func(outcome) error) error {
 		return apierr.New(apierr.BadQuery, "invalid parameter \"query\": %w", err)
 	}
 	defer q.Close()
-	s.cost, err = costOf(q.Statement().(*parser.EvalStmt), len(req.Expr))
+	s.cost, err = costOf(q.Statement().(*parser.EvalStmt))
 	if err == nil {
 		err = s.reader.Charge(s.cost.bytes)
 	}

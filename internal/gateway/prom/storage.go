@@ -45,9 +45,10 @@ func (s *snapshot) Querier(least, greatest int64) (storage.Querier, error) {
 	return &querier{s, least, greatest}, nil
 }
 
+// fail notes an error, which may be nil, and returns the first so far.
 func (s *snapshot) fail(err error) error {
 	s.failure = cmp.Or(s.failure, err)
-	return err
+	return s.failure
 }
 
 func (q *querier) Close() error { return nil }
@@ -67,6 +68,17 @@ func selectorOf(matchers []*labels.Matcher, least, greatest int64) series.Select
 	return s
 }
 
+// selectorOf gives patterns up once the query has ended, since a long one can take minutes over one block's values.
+func (s *snapshot) selectorOf(matchers []*labels.Matcher, least, greatest int64) series.Selector {
+	selector := selectorOf(matchers, least, greatest)
+	for i, m := range matchers {
+		if m.Type == labels.MatchRegexp || m.Type == labels.MatchNotRegexp {
+			selector.Matchers[i].Matches = func(value string) bool { return s.fail(context.Cause(s.ctx)) == nil && m.Matches(value) }
+		}
+	}
+	return selector
+}
+
 // Select always sorts the series. Sums of floats depend on their order, and must not change when blocks are merged.
 func (q *querier) Select(_ context.Context, _ bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
 	if hints == nil {
@@ -84,7 +96,7 @@ func (q *querier) Select(_ context.Context, _ bool, hints *storage.SelectHints, 
 	var builder labels.ScratchBuilder
 	var order seriesOrder
 	var err error
-	set.selection, err = q.reader.Select(q.ctx, selectorOf(matchers, hints.Start, hints.End), withSamples, func(found []series.Label) int {
+	set.selection, err = q.reader.Select(q.ctx, q.selectorOf(matchers, hints.Start, hints.End), withSamples, func(found []series.Label) int {
 		builder.Reset()
 		for _, l := range found {
 			builder.Add(l.Name, l.Value)
@@ -92,17 +104,17 @@ func (q *querier) Select(_ context.Context, _ bool, hints *storage.SelectHints, 
 		s := oneSeries{set, builder.Labels(), len(set.all)}
 		set.all = append(set.all, s)
 		order.add(found)
-		return bytesPerSeries + labelCopies*int(s.labels.ByteSize()) + int(set.steps)*bytesPerPoint
+		return bytesPerSeries + labelCopies*int(s.labels.ByteSize()) + int(q.cost.labelBytes) + int(set.steps)*bytesPerPoint
 	})
-	if err != nil {
-		return storage.ErrSeriesSet(q.fail(err))
+	if err := q.fail(err); err != nil {
+		return storage.ErrSeriesSet(err)
 	}
 	set.order = order.sorted()
 	return set
 }
 
 func (q *querier) LabelValues(_ context.Context, name string, _ *storage.LabelHints, matchers ...*labels.Matcher) ([]string, annotations.Annotations, error) {
-	values, err := q.reader.Labels(q.ctx, selectorOf(matchers, q.least, q.greatest), name)
+	values, err := q.reader.Labels(q.ctx, q.selectorOf(matchers, q.least, q.greatest), name)
 	return values, nil, q.fail(err)
 }
 
