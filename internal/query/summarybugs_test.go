@@ -14,11 +14,12 @@ import (
 const (
 	tablesTest = "../summary TestTablesAnswerAsScansDo"
 	readerTest = ". TestSummariesGiveThePlainAnswerWhateverHappens"
+	pourTest   = ". TestAnyPartsArePouredOnceEach"
 	auditTest  = ". TestTheAuditAgreesWithSummaries"
 )
 
 var summaryBugs = []struct{ name, test, file, correct, wrong string }{
-	{"a class counts as one event", tablesTest, "../engine/agg/classes.go", "groups, i)] += events[r]", "groups, i)]++"},
+	{"a class counts as one event", tablesTest, "../engine/agg/classes.go", "groups, i)] += events[r]", "groups, i)] += min(events[r], 1)"},
 	{"a key's value counts once too often", tablesTest, "../engine/agg/classes.go", "int(r)] - 1", "int(r)]"},
 	{"a number at a cut goes with those below it", tablesTest, "../engine/classkeys.go", "if below != upTo {", "if false {"},
 	{"a cell has the first instant of the next", tablesTest, "../engine/classkeys.go", "Max: start + c.width - 1}", "Max: start + c.width}"},
@@ -32,8 +33,10 @@ var summaryBugs = []struct{ name, test, file, correct, wrong string }{
 	{"a recent delete is not subtracted", readerTest, "scan/summaries.go", "DeletesAfter(u.Summary)) > 0", "DeletesAfter(u.Summary)) > 1"},
 	{"a kept result outlives a delete", readerTest, "scan/summation.go", ", Serial: u.RemovedRows()}", "}"},
 	{"an unusable table's rows are lost", readerTest, "scan/summation.go", "unusable = append(unusable, c.partsOf(u)...)", "_ = u"},
-	{"a view's build scans a table's rows too", readerTest, "scan/pour.go", "left := into.cover.leftOf(parts[i])", "left := []sql.Range{parts[i].Within}"},
-	{"a class counts as one event, and only the audit looks", auditTest, "../engine/agg/classes.go", "groups, i)] += events[r]", "groups, i)]++"},
+	{"a view's build scans a table's rows too", pourTest, "scan/pour.go", "left := into.cover.leftOf(parts[i])", "left := []sql.Range{parts[i].Within}"},
+	{"a build loses an unusable table's rows", pourTest, "scan/pour.go", "left = append(left, times.Intersect(Times(b)))", "_ = times"},
+	{"a block has only one part", pourTest, "scan/cover.go", "append(c.wanted[i][p.Block], p.Within)", "[]sql.Range{p.Within}"},
+	{"a class counts as one event, and only the audit looks", auditTest, "../engine/agg/classes.go", "groups, i)] += events[r]", "groups, i)] += min(events[r], 1)"},
 }
 
 func TestPlantedBugsOfSummariesAreCaught(t *testing.T) {

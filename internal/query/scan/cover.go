@@ -35,11 +35,13 @@ type Cover struct {
 	scanner   *Scanner
 	job       *Job
 	snapshots []Snapshot
+	// partsFrom has what coverParts' parts point to, for each of the snapshots.
+	partsFrom []*Snapshot
 	store     *retryingStore
 	uses      []*use
 	// window is the plan's range, or empty if only the blocks that are in wanted are.
 	window sql.Range
-	// wanted has, by snapshot, the times that are left of each block that a table stands in for. They ascend.
+	// wanted has, by snapshot, the times that are left of each block that a table stands in for.
 	wanted []map[*shard.Block][]sql.Range
 }
 
@@ -84,7 +86,7 @@ func (s *Scanner) Cover(ctx context.Context, job *Job, snapshots []Snapshot) *Co
 	return c
 }
 
-// coverParts is Cover for just some parts, of different blocks. wanted then has what is left of each. It returns nil if no table stands for any row.
+// coverParts is Cover for just some parts, which share no row. wanted then has what is left of them. It returns nil if no table stands for any row.
 func (s *Scanner) coverParts(ctx context.Context, job *Job, parts []Part) *Cover {
 	var from []*Snapshot
 	var snapshots []Snapshot
@@ -99,10 +101,11 @@ func (s *Scanner) coverParts(ctx context.Context, job *Job, parts []Part) *Cover
 	}
 	for _, p := range parts {
 		if i := slices.Index(from, p.Snapshot); i >= 0 {
-			c.want(i, p.Block, []sql.Range{p.Within})
+			c.want(i, p.Block, append(c.wanted[i][p.Block], p.Within))
 			hull = sql.Range{Min: min(hull.Min, p.Within.Min), Max: max(hull.Max, p.Within.Max)}
 		}
 	}
+	c.partsFrom = from
 	c.chooseAll(ctx, hull)
 	if len(c.uses) == 0 {
 		return nil
@@ -112,12 +115,11 @@ func (s *Scanner) coverParts(ctx context.Context, job *Job, parts []Part) *Cover
 
 // leftOf returns the times of one of coverParts' parts that no table stands for.
 func (c *Cover) leftOf(p Part) []sql.Range {
-	for i := 0; c != nil && i < len(c.wanted); i++ {
-		if times, isKnown := c.wanted[i][p.Block]; isKnown {
-			return times
-		}
+	if c == nil || !slices.Contains(c.partsFrom, p.Snapshot) {
+		return []sql.Range{p.Within}
 	}
-	return []sql.Range{p.Within}
+	left := c.wanted[slices.Index(c.partsFrom, p.Snapshot)][p.Block]
+	return slices.DeleteFunc(sql.Map(left, p.Within.Intersect), sql.Range.Empty)
 }
 
 func (s *Scanner) newCover(job *Job, snapshots []Snapshot) *Cover {
