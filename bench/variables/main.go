@@ -40,7 +40,7 @@ var windows = []struct{ length, bucket string }{{"1 hour", "1 minute"}, {"6 hour
 // progress has the metrics that change while compactors work.
 var progress = []string{"shardlog_summary_debt_jobs", "shardlog_compaction_summarized_rows_total", "shardlog_compaction_debt_blocks"}
 
-const summaryBytes, blockBytes = "shardlog_live_summary_bytes", "shardlog_live_bytes"
+const summaryBytes = "shardlog_live_summary_bytes"
 
 type run struct {
 	*options
@@ -64,16 +64,16 @@ func (o *options) run(ctx context.Context) error {
 	defer stop()
 	r := &run{options: o, shape: shapes[o.Shape], client: cluster.NewClient(c), rng: rand.New(rand.NewPCG(1, 1))}
 	defer r.client.Close()
-	r.meter = cluster.NewMeter(r.client, slices.Concat(progress, []string{summaryBytes, blockBytes})...)
+	r.meter = cluster.NewMeter(r.client, append(progress, summaryBytes)...)
 	r.token, err = r.client.NewTenant(ctx, "variables")
 	if err == nil {
 		err = r.send(ctx, "history", o.Events)
 	}
 	for round := 0; round < o.Rounds && err == nil; round++ {
 		if round < 2 {
-			r.settle(ctx)
+			err = r.settle(ctx)
 		}
-		if round == o.Rounds-1 {
+		if round == o.Rounds-1 && err == nil {
 			err = r.disturb(ctx)
 		}
 		if err == nil {
@@ -104,7 +104,7 @@ func (r *run) send(ctx context.Context, name string, events int) error {
 }
 
 // settle waits until compactors have done nothing for a while.
-func (r *run) settle(ctx context.Context) {
+func (r *run) settle(ctx context.Context) error {
 	const calm = 20 * time.Second
 	began, changed, last := time.Now(), time.Now(), cluster.Usage{}
 	for time.Since(changed) < calm && time.Since(began) < r.Settle {
@@ -115,8 +115,11 @@ func (r *run) settle(ctx context.Context) {
 		}
 		last = now
 	}
+	var stored struct{ Bytes float64 }
+	err := r.client.JSON(ctx, http.MethodGet, "/v1/datasets/d", r.token, nil, &stored)
 	fmt.Printf("compactors worked for %.0f s more, and %.0f CPU-s so far; summaries have %.0f MB and blocks %.0f MB\n",
-		changed.Sub(began).Seconds(), last.Roles["compactor"].CPUSeconds, last.Sums[summaryBytes]/1e6, last.Sums[blockBytes]/1e6)
+		changed.Sub(began).Seconds(), last.Roles["compactor"].CPUSeconds, last.Sums[summaryBytes]/1e6, stored.Bytes/1e6)
+	return err
 }
 
 func (r *run) disturb(ctx context.Context) error {

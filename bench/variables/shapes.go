@@ -100,7 +100,7 @@ func cdnVariables(rng *rand.Rand) *strings.Replacer {
 var cdnDashboards = [][]string{{
 	"$bucket, count(*), sum(bytes) * 8 FROM d WHERE $time AND site = $site GROUP BY 1",
 	"$bucket, cache, count(*) FROM d WHERE $time AND site = $site GROUP BY 1, 2",
-	"$bucket, status / 100, count(*) FROM d WHERE $time AND site = $site GROUP BY 1, 2",
+	"$bucket, div(status, 100), count(*) FROM d WHERE $time AND site = $site GROUP BY 1, 2",
 	"country, count(*), sum(bytes) FROM d WHERE $time AND site = $site GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 15",
 	"type, count(*) FILTER (WHERE cache = 'HIT') * 1.0 / count(*), sum(bytes) FROM d WHERE $time AND site = $site AND method = 'GET' GROUP BY 1",
 	"$bucket, approx_percentile(ttfb_ms, 0.95) FROM d WHERE $time AND site = $site AND cache = 'MISS' GROUP BY 1",

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/base/wire"
 	"github.com/lanternwatch/shardlog/internal/engine"
 	"github.com/lanternwatch/shardlog/internal/sql"
@@ -57,6 +58,9 @@ func (b *Builder) begin(first *Directory) error {
 		least := int64(1)
 		if first != nil {
 			least = max(first.Tables[i].Width, 1)
+		}
+		if first != nil && length == value.Day && first.Times.Max-first.Times.Min+1 == value.Hour {
+			least = value.Hour // The hours are kept, and have the finer cells.
 		}
 		width := b.set[i].widthIn(b.times, b.events, least, b.hurry)
 		if more := bytes + b.set[i].bytesOf(float64(b.events)); i > 0 && b.MostBytes > 0 && more > float64(b.MostBytes) {

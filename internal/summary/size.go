@@ -17,8 +17,8 @@ const (
 	mostClasses, mostMeasureBytes = 1 << 20, 96 << 20
 	// A table gets finer cells than any query has asked for while that takes spareBytes an event.
 	spareBytes = 0.04
-	// mostCells is how many a table has at most.
-	mostCells = 60
+	// A table has up to mostCells. In a day it may have cells of finestOfDay, if its classes then have finerClassEvents on average.
+	mostCells, finestOfDay, finerClassEvents = 60, 5 * value.Minute, 32
 )
 
 // cellWidths has the usual buckets of charts, or what divides them.
@@ -76,11 +76,12 @@ func (s *Spec) widthIn(times sql.Range, events, least int64, hurry bool) int64 {
 	length := times.Max - times.Min + 1
 	for _, width := range cellWidths {
 		cells := length / width
-		if width%least != 0 || length%width != 0 || times.Min%width != 0 || cells > mostCells || cells < 2 {
+		if width%least != 0 || length%width != 0 || times.Min%width != 0 || cells > mostCells && width < finestOfDay || cells < 2 {
 			continue
 		}
 		each := float64(events) / float64(cells)
-		isSmall := float64(cells)*s.size.classesOf(each) <= float64(mostClassesOf(events))/2
+		classes := float64(cells) * s.size.classesOf(each)
+		isSmall := classes <= float64(mostClassesOf(events))/2 && (cells <= mostCells || classes*finerClassEvents <= float64(events))
 		isWished := s.Width != 0 && width >= s.Width
 		if hurry || isSmall && (isWished || s.bytesOf(each) <= spareBytes*each) {
 			return width
