@@ -24,6 +24,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/gateway/elastic"
 	"github.com/lanternwatch/shardlog/internal/gateway/intake"
 	"github.com/lanternwatch/shardlog/internal/gateway/prom"
+	"github.com/lanternwatch/shardlog/internal/httpserver"
 	"github.com/lanternwatch/shardlog/internal/operator"
 	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/shard"
@@ -70,7 +71,8 @@ type Config struct {
 	LogNode LogNode
 	Writes  Writes
 	Reads   Reads
-	// DryRuns and Intake go with Writes.
+	// DryRuns, Intake and Shedder go with Writes.
+	Shedder Shedder
 	DryRuns DryRunner
 	Intake  *intake.Intake
 	// Exports goes with Reads.
@@ -89,13 +91,29 @@ type server struct {
 	adminHashes []string
 	bodies      *smallBodies
 	log         *slog.Logger
-	metrics     prometheus.Gatherer
+	metrics     *prometheus.Registry
 	requests    *prometheus.CounterVec
 	durations   *prometheus.HistogramVec
 }
 
+// Handler is a node's calls.
+type Handler struct {
+	http.Handler
+	// Door is nil unless the node takes batches.
+	Door httpserver.Door
+}
+
 // NewHandler returns a node's calls, to be served by httpserver.New.
-func NewHandler(cfg Config, log *slog.Logger, metrics *prometheus.Registry) http.Handler {
+func NewHandler(cfg Config, log *slog.Logger, metrics *prometheus.Registry) Handler {
+	s := newServer(cfg, log, metrics)
+	h := Handler{Handler: s.route()}
+	if cfg.Shedder != nil {
+		h.Door = s.newDoor()
+	}
+	return h
+}
+
+func newServer(cfg Config, log *slog.Logger, metrics *prometheus.Registry) *server {
 	s := &server{
 		Config:      cfg,
 		bodies:      newSmallBodies(cfg.MemoryBytes),
@@ -115,7 +133,12 @@ func NewHandler(cfg Config, log *slog.Logger, metrics *prometheus.Registry) http
 	s.operator = operator.New(operator.Config{
 		Cluster: cfg.Cluster, View: cfg.View, Nodes: cfg.Nodes, Witness: cfg.Witness, Reconciler: cfg.Reconciler, Shards: cfg.Shards,
 	}, s.admin)
-	s.mux.Handle("GET /metrics", &metricsPage{from: metrics})
+	return s
+}
+
+func (s *server) route() http.Handler {
+	cfg := s.Config
+	s.mux.Handle("GET /metrics", &metricsPage{from: s.metrics})
 	s.routeNode()
 	s.routeProfiles()
 	if cfg.Writes != nil {
@@ -129,7 +152,7 @@ func NewHandler(cfg Config, log *slog.Logger, metrics *prometheus.Registry) http
 	if cfg.Reads != nil {
 		web.Route(s.mux)
 		s.routeReads()
-		s.routePromQL(metrics)
+		s.routePromQL(s.metrics)
 		s.routeAlertReads()
 		s.routeAdminReads()
 		s.routePeopleReads()

@@ -87,8 +87,7 @@ func writeFault(w http.ResponseWriter, f *apierr.Error) {
 	}
 	switch status {
 	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
-		seconds := max(1, (f.RetryAfter+time.Second-1)/time.Second)
-		w.Header().Set("Retry-After", strconv.Itoa(int(seconds)))
+		w.Header().Set("Retry-After", strconv.Itoa(retrySeconds(f.RetryAfter)))
 	case http.StatusUnauthorized:
 		w.Header().Set("WWW-Authenticate", "Bearer")
 	}
@@ -98,6 +97,8 @@ func writeFault(w http.ResponseWriter, f *apierr.Error) {
 	reply.Error.Offsets = f.Offsets
 	writeJSON(w, status, reply)
 }
+
+func retrySeconds(wait time.Duration) int { return int(max(1, (wait+time.Second-1)/time.Second)) }
 
 // Growing a new buffer for a dashboard's answer costs about as much as filling it.
 var replyBuffers = sync.Pool{New: func() any { return new([]byte) }}

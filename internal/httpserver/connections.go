@@ -22,6 +22,8 @@ const (
 	KeptConnectionBytes = minConnections * connectionBytes
 	// restingBytes is what a process takes of its budget before it does any work.
 	restingBytes = 64 << 20
+	// roomyBytes is the least budget that a process gets by default.
+	roomyBytes = 256 << 20
 	// A connection that has been idle for less than minIdle is probably about to be used.
 	minIdle = time.Second
 	// capacityWait is how long a newcomer waits for room, and how long it then has to show a token.
@@ -45,7 +47,8 @@ const (
 // So that they are never all in use for long, a tenant may have only as many requests
 // in progress as there would be places left. One tenant gets half, and k get a (k+1)th each.
 type connections struct {
-	limit int
+	// limit bounds what strangers can hold, and capacity all connections. That is no less.
+	limit, capacity int
 	// ceiling, if set, is charged for each of the tenants' requests, since their connections can't be evicted.
 	ceiling *memory.Ceiling
 	// spareBytes, if set, is the memory that requests leave to the other connections just now.
@@ -89,14 +92,29 @@ func ConnectionLimit(memoryBytes int64) int {
 	if memoryBytes > 0 {
 		limit = min(limit, uint64(max((memoryBytes-restingBytes)/4/connectionBytes, minConnections)))
 	}
-	if files := new(syscall.Rlimit); syscall.Getrlimit(syscall.RLIMIT_NOFILE, files) == nil {
-		limit = min(limit, files.Cur/2)
+	return withinDescriptors(limit)
+}
+
+// IngestConnections is the bound on a port whose requests are charged to a ceiling, which takes idle connections'
+// memory back when it is needed. Each small batch holds a connection until the next tick, and a node that is short of
+// them spends more on opening and closing them than on batches. So tenants get twice ConnectionLimit, unless the budget is tiny.
+func IngestConnections(memoryBytes int64) int {
+	limit := ConnectionLimit(memoryBytes)
+	if memoryBytes < roomyBytes {
+		return limit
 	}
-	return int(limit)
+	return withinDescriptors(2 * uint64(limit))
+}
+
+func withinDescriptors(connections uint64) int {
+	if files := new(syscall.Rlimit); syscall.Getrlimit(syscall.RLIMIT_NOFILE, files) == nil {
+		connections = min(connections, files.Cur/2)
+	}
+	return int(connections)
 }
 
 func newConnections(limit int) *connections {
-	return &connections{limit: limit, open: map[net.Conn]*connection{}, byTenant: map[shard.TenantID]int{}}
+	return &connections{limit: limit, capacity: limit, open: map[net.Conn]*connection{}, byTenant: map[shard.TenantID]int{}}
 }
 
 // track is an http.Server's ConnState. While it waits, the server accepts no more.
@@ -110,7 +128,7 @@ func (cs *connections) track(conn net.Conn, state http.ConnState) {
 		c := &connection{conn: conn}
 		cs.open[conn] = c
 		cs.requeue(c)
-		if len(cs.open) > cs.limit {
+		if cs.room() < 0 {
 			victim, _ := cs.victim() // the newcomer itself, if all others are busy
 			cs.evict(victim)
 		}
@@ -122,6 +140,16 @@ func (cs *connections) track(conn net.Conn, state http.ConnState) {
 		if c := cs.open[conn]; c != nil {
 			cs.forget(c)
 		}
+	}
+}
+
+// noteUse is for a request that was answered while net/http took the connection for idle.
+func (cs *connections) noteUse(conn net.Conn) {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	if c := cs.open[conn]; c != nil {
+		c.setIdle(true)
+		cs.requeue(c)
 	}
 }
 
@@ -139,8 +167,17 @@ func (c *connection) setIdle(idle bool) {
 	}
 }
 
+// room is how many more strangers may connect.
+func (cs *connections) room() int { return min(cs.capacity-len(cs.open), cs.limit-cs.anonymous.Len()) }
+
+func (cs *connections) isFull() bool {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	return cs.room() <= 0
+}
+
 func (cs *connections) awaitCapacity() {
-	for began := time.Now(); len(cs.open) >= cs.limit && cs.allInUse() && time.Since(began) < capacityWait; {
+	for began := time.Now(); cs.room() <= 0 && cs.allInUse() && time.Since(began) < capacityWait; {
 		cs.mu.Unlock()
 		time.Sleep(capacityPoll)
 		cs.mu.Lock()
@@ -217,7 +254,7 @@ func (cs *connections) allInUse() bool {
 func (cs *connections) crowded() bool {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
-	return len(cs.open) > cs.limit*9/10 && cs.allInUse()
+	return (len(cs.open) > cs.capacity*9/10 || cs.anonymous.Len() > cs.limit*9/10) && cs.allInUse()
 }
 
 // requeue puts a connection at the back of the queue that it now belongs in.
@@ -303,7 +340,7 @@ func (r *request) setTenant(tenant shard.TenantID) bool {
 	defer cs.mu.Unlock()
 	cs.shed(0)
 	held := cs.byTenant[tenant]
-	if !r.counted && held < cs.limit-cs.tenantRequests && cs.ceiling.Take(connectionBytes, held*connectionBytes) {
+	if !r.counted && held < cs.capacity-cs.tenantRequests && cs.ceiling.Take(connectionBytes, held*connectionBytes) {
 		r.tenant, r.counted = tenant, true
 		cs.byTenant[tenant]++
 		cs.tenantRequests++

@@ -217,3 +217,25 @@ func TestTheLargestBatchFitsBesideATenantsConnections(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyTenantsGetAnIngestNodesExtraConnections(t *testing.T) {
+	for _, withToken := range []bool{false, true} {
+		simtime.Test(t, func(t *testing.T) {
+			cs, want := newConnections(20), 20
+			cs.capacity = 40
+			for range 100 {
+				c, _ := net.Pipe()
+				cs.track(c, http.StateNew)
+				r := cs.begin(c)
+				r.setAuthenticated(withToken)
+				r.end()
+			}
+			if withToken {
+				want = 40
+			}
+			if len(cs.open) != want {
+				t.Errorf("%d connections are open, want %d", len(cs.open), want)
+			}
+		})
+	}
+}

@@ -66,6 +66,9 @@ type headerConn struct {
 	dated *datedConn // nil unless it is over TCP
 	// midReply is set while an orderly close would pass for the end of a reply: see http10.go.
 	midReply atomic.Bool
+	// door may be nil. betweenRequests is set from the end of a request over HTTP/1 to the start of the next: see door.go.
+	door            *keptDoor
+	betweenRequests atomic.Bool
 
 	mu     sync.Mutex
 	header headerLines
@@ -111,7 +114,7 @@ func (c *headerConn) awaitHandlers() {
 
 func (c *headerConn) Read(p []byte) (int, error) {
 	c.awaitHandlers()
-	n, err := c.Conn.Read(p)
+	n, err := c.readPastDoor(p)
 	if notTLS, ok := errors.AsType[tls.RecordHeaderError](err); ok && notTLS.Conn != nil {
 		_, _ = io.WriteString(notTLS.Conn, "HTTP/1.0 400 Bad Request\r\n\r\nClient sent an HTTP request to an HTTPS server.\n")
 		_ = notTLS.Conn.Close() // The sender is no client, or will be told again.
@@ -156,6 +159,7 @@ func (c *headerConn) noteState(server *connections, state http.ConnState) {
 	case c.header.http2:
 	case state == http.StateIdle:
 		c.header = headerLines{}
+		c.betweenRequests.Store(true)
 	case state == http.StateActive:
 		c.header.ended = true // It may have been read along with the last request.
 	}

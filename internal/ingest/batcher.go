@@ -93,6 +93,8 @@ type group struct {
 	// due is when it was to leave, and convoy has the blocks that it left with, if any.
 	due    time.Time
 	convoy *convoy
+	// wasReady is set if it did not have to wait for the partition's other blocks then.
+	wasReady bool
 	// closed is closed when no more may join, and done once there is an outcome.
 	closed, done chan struct{}
 	// stepAside makes room for other groups of the partition, before this one waits for any of them.
@@ -141,7 +143,7 @@ func (j *batcher) partition(id shard.DatasetID, to logtypes.Shard) (*stream, *pa
 }
 
 func (j *batcher) enter(s *stream, p *partition, b *batch, alone bool, now time.Time) (*group, int) {
-	until := s.arrive(now, sinceTick(now, j.tick), &j.crowd)
+	until := s.arrive(now, j.tick, &j.crowd)
 	b.mayLinger = until == untilTick && j.tick > 0
 	s.busiest, p.lastArrival = max(s.busiest, s.unanswered), now
 	if until == noHold && j.tick > 0 {
@@ -230,7 +232,7 @@ func (j *batcher) lead(to logtypes.Shard, g *group) {
 		g.stream.reviewCommit()
 		close(g.done)
 	}()
-	hasSlot = p.awaitSlot(g.batches[0].queueTimeout)
+	hasSlot = g.awaitSlot()
 	if hasSlot {
 		g.saved, g.err = j.save(to, g)
 	} else {
@@ -238,16 +240,17 @@ func (j *batcher) lead(to logtypes.Shard, g *group) {
 	}
 }
 
-func (p *partition) awaitSlot(timeout time.Duration) bool {
+func (g *group) awaitSlot() bool {
 	select {
-	case p.slots <- struct{}{}: // without the cost of a timer
+	case g.partition.slots <- struct{}{}:
+		g.wasReady = true
 		return true
 	default:
 	}
 	select {
-	case p.slots <- struct{}{}:
+	case g.partition.slots <- struct{}{}:
 		return true
-	case <-time.After(timeout):
+	case <-time.After(g.batches[0].queueTimeout):
 		return false
 	}
 }

@@ -81,7 +81,7 @@ func isFault(err error) bool {
 	return ok
 }
 
-func receive(body *buffer, r Request) error {
+func readBody(body *buffer, r *Request) error {
 	limit := maxSentBytes
 	if r.Encoding == Identity {
 		limit = event.MaxBodyBytes

@@ -58,7 +58,7 @@ func (n *Node) build(ctx context.Context, batches []*batch) (*writer.Block, erro
 		return nil, err
 	}
 	defer done()
-	if !slices.ContainsFunc(batches, func(b *batch) bool { return !b.abandoned() }) {
+	if areAbandoned(batches) {
 		return nil, errNoProcessor
 	}
 	work := newWorkspace(n.memory, first.held)

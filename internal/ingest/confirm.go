@@ -69,8 +69,8 @@ func (n *Node) fates(ctx context.Context, t Tenant, id shard.DatasetID, r Repeat
 	defer held.Release()
 	held.Beside(r.ConversionBytes)
 	repeat, _, err := n.buildRepeat(ctx, &batch{
-		tenant: t, dataset: id, format: r.Format, text: r.Text, identity: r.Identity, arrival: n.cfg.Now().UnixNano(),
-		held: held, sent: buffer{held: held}, queueTimeout: n.overload.queueTimeout(t.ID),
+		tenant: t, dataset: id, eventIDs: eventIDs{identity: r.Identity}, waiting: waiting{queueTimeout: n.overload.queueTimeout(t.ID)},
+		body: body{format: r.Format, text: r.Text, arrival: n.cfg.Now().UnixNano(), held: held, sent: buffer{held: held}},
 	})
 	if err != nil {
 		return nil, nil, err

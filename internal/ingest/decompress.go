@@ -13,9 +13,11 @@ import (
 	"github.com/lanternwatch/shardlog/internal/ingest/memory"
 )
 
+// typicalRatio is about what events shrink by.
+const typicalRatio = 8
+
 // estimateText guesses a body's decompressed length. Nothing but speed rests on it.
 func estimateText(sent []byte, encoding Encoding) int {
-	const typicalRatio = 8
 	if encoding == Identity {
 		return len(sent)
 	}

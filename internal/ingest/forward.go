@@ -76,17 +76,22 @@ func (n *Node) gatherer(to logtypes.Shard, b *batch) (addr string, ok bool) {
 	if n.cfg.Peers == nil || n.cfg.Linger < 0 || b.forwarded || b.homeOnly || !b.Keyed && b.Source == nil || !b.isSmall() {
 		return "", false
 	}
-	for _, m := range n.gatherers.Load().Rank(to) {
-		b.gatherer = m.Name
-		if m.Name == n.cfg.Name {
-			break
-		}
-		if !n.cfg.Peers.Suspect(m.Addr) && !n.peersFor(b).Suspect(m.Addr) && !n.isShunned(m.Addr) && !n.slowGatherers.Avoid(m.Addr) {
-			return m.Addr, true
-		}
-		b.gatherer = ""
+	m := n.rankedGatherer(to, n.peersFor(b))
+	if m == nil {
+		return "", false
 	}
-	return "", false
+	b.gatherer = m.Name
+	return m.Addr, m.Name != n.cfg.Name
+}
+
+// rankedGatherer returns the first of a shard's nodes that is this one, or that can be called through the pool. It may return nil.
+func (n *Node) rankedGatherer(to logtypes.Shard, through *rpc.Pool) *place.Node {
+	for _, m := range n.gatherers.Load().Rank(to) {
+		if m.Name == n.cfg.Name || !n.cfg.Peers.Suspect(m.Addr) && !through.Suspect(m.Addr) && !n.isShunned(m.Addr) && !n.slowGatherers.Avoid(m.Addr) {
+			return m
+		}
+	}
+	return nil
 }
 
 // isSmall reports whether a batch costs less than a block of its own would.
@@ -222,7 +227,7 @@ func (b *batch) appendHead(dst []byte) []byte {
 }
 
 func readHead(r *wire.Reader) *batch {
-	b := &batch{forwarded: true, fromPeer: true}
+	b := &batch{routing: routing{forwarded: true, fromPeer: true}}
 	b.dataset = shard.DatasetID{Tenant: shard.TenantID(r.Uvarint()), Name: r.Text()}
 	b.tenant = Tenant{ID: b.dataset.Tenant}
 	b.prepaid = r.Bool()
@@ -292,8 +297,8 @@ func (n *Node) serveForward(ctx context.Context, r *wire.Reader, identity *Event
 
 // gather saves a batch that another node has passed on.
 func (n *Node) gather(ctx context.Context, b *batch, sent []byte) (Receipt, error) {
-	if !n.overload.enter(b.tenant.ID) {
-		return Receipt{}, errTooMany
+	if !n.enter(b.tenant.ID, costOf(int64(len(sent)), b.encoding)) {
+		return Receipt{}, ErrTooMany
 	}
 	defer n.overload.leave(b.tenant.ID)
 	if err := n.checkRates(b.tenant); err != nil && !b.prepaid {
@@ -308,5 +313,5 @@ func (n *Node) gather(ctx context.Context, b *batch, sent []byte) (Receipt, erro
 	}
 	b.sent.data = append(b.sent.data, sent...)
 	b.textBytes = estimateText(sent, b.encoding)
-	return n.admit(ctx, b)
+	return n.answer(ctx, b)
 }

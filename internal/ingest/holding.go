@@ -1,6 +1,9 @@
 package ingest
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // Producers that send on a timer lose nothing when their batches wait for the tick. Senders that wait for
 // each receipt would be slowed to one batch a tick. They show themselves by their timing: their batches
@@ -24,10 +27,12 @@ const (
 	atOnce = 10 * time.Millisecond
 	// One that comes within followWithin of a tick and awayFor of a receipt may be from a sender that has waited at another node.
 	awayFor = 600 * time.Millisecond
-	// A tick before which only such batches came adds their number and silenceWeight to the evidence that their senders
-	// wait. Any other batch wipes that out. From enoughEvidence on, the stream is not held for about promptFor.
-	silenceWeight, enoughEvidence = 2, 9
-	promptFor                     = 10 * time.Second
+	// A tick before which only such batches came is evidence that their senders wait, and any other batch wipes that out.
+	// Evidence is in bits: how unlikely it is that so many batches all came so soon, where none counts as sooner than soonest.
+	// From enoughEvidence on, the stream is not held for about promptFor.
+	soonest        = 25 * time.Millisecond
+	enoughEvidence = 16
+	promptFor      = 10 * time.Second
 	// That ends early if it falls silent, or has spareSenders more than twice as many batches in progress as it had senders.
 	spareSenders = 16
 	// On a node that is not crowded, a stream that begins after a pause is not held for firstPromptFor.
@@ -43,7 +48,10 @@ type senders struct {
 	unanswered                           int
 	arrived, answered, overlapped, tried time.Time
 	// followers counts the batches that have followed a receipt since the last tick, and is negative if another has come.
-	followers, evidence int
+	// slowest is the longest that any of them took.
+	followers int
+	slowest   time.Duration
+	evidence  float64
 	// promptUntil ends the time in which up to promptSenders batches are not held.
 	promptUntil   time.Time
 	promptSenders int
@@ -52,9 +60,14 @@ type senders struct {
 }
 
 // arrive counts a batch, and says how long to hold it. The batch must then be counted by answer.
-func (s *senders) arrive(now time.Time, sinceTick time.Duration, node *crowd) hold {
+func (s *senders) arrive(now time.Time, tick time.Duration, node *crowd) hold {
+	toTick := tick - sinceTick(now, tick)
 	sinceReceipt, overlaps := now.Sub(s.answered), s.unanswered > 0
-	follows := sinceReceipt <= followWithin || sinceReceipt <= awayFor && sinceTick <= followWithin
+	took := sinceReceipt
+	if sinceReceipt <= awayFor && (!overlaps || s.arrived.After(now.Add(toTick-tick))) { // none of its own left on the last tick
+		took = min(took, tick-toTick)
+	}
+	follows := took <= followWithin
 	crowded := node.arrive(now, sinceReceipt > atOnce)
 	s.unanswered, s.arrived = s.unanswered+1, now
 	switch {
@@ -77,24 +90,26 @@ func (s *senders) arrive(now time.Time, sinceTick time.Duration, node *crowd) ho
 		return noHold
 	case !follows:
 		s.followers, s.evidence = -1, 0
-	case s.followers >= 0:
-		s.followers++
+	case s.followers == 0:
+		s.followers, s.slowest = 1, max(took, soonest)
+	case s.followers > 0:
+		s.followers, s.slowest = s.followers+1, max(took, s.slowest)
 	}
 	if now.Sub(s.overlapped) < sharedFor {
 		return untilTick
 	}
 	s.followers = 0
-	if follows {
+	if follows && !crowded || sinceReceipt <= atOnce {
 		s.evidence = enoughEvidence // If a second sender joins this one, a single tick will do.
 	}
 	switch {
 	case !crowded || sinceReceipt <= atOnce:
-	case !follows:
-		return untilShortTick
-	case sinceTick <= followWithin && now.Sub(s.tried) >= sharedFor:
-		// Producers that take even turns look like one sender until a batch of theirs waits.
+	case sinceReceipt < toTick && now.Sub(s.tried) >= sharedFor:
+		// Producers that take even turns look like one sender, until a batch of theirs waits for longer than a turn.
 		s.tried = now
 		return untilTick
+	case sinceReceipt > followWithin:
+		return untilShortTick
 	}
 	return noHold
 }
@@ -110,7 +125,7 @@ func (s *senders) tick(now time.Time) {
 	case s.followers < 0:
 		s.followers = 0
 	case s.followers > 0 && now.Sub(s.arrived) >= followWithin:
-		s.evidence += s.followers + silenceWeight
+		s.evidence += float64(s.followers) * math.Log2(float64(defaultTick)/float64(s.slowest))
 		if s.evidence >= enoughEvidence {
 			// All nodes end that together, so that senders which go from one to another are held only once.
 			s.promptUntil, s.promptSenders = now.Add(promptFor*3/2).Truncate(promptFor), 2*s.followers+spareSenders

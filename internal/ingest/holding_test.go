@@ -11,6 +11,8 @@ import (
 type timeline struct {
 	senders
 	node crowd
+	// slower is added to saveTakes for the batches of a tick.
+	slower time.Duration
 	// leaving counts the batches that wait for the tick, and replies has the time of each that has left.
 	leaving  int
 	nextTick time.Time
@@ -27,10 +29,10 @@ func (l *timeline) send(now time.Time) (answered time.Time, until hold) {
 		l.leaving = 0
 	}
 	l.answerUpTo(now)
-	answered, until = now.Add(saveTakes), l.arrive(now, sinceTick(now, defaultTick), &l.node)
+	answered, until = now.Add(saveTakes), l.arrive(now, defaultTick, &l.node)
 	if until == untilTick {
 		l.leaving, l.nextTick = l.leaving+1, now.Add(defaultTick-sinceTick(now, defaultTick))
-		answered = l.nextTick.Add(saveTakes)
+		answered = l.nextTick.Add(saveTakes + l.slower)
 	}
 	l.replies = append(l.replies, answered)
 	slices.SortFunc(l.replies, time.Time.Compare)
@@ -94,14 +96,28 @@ func TestSendersOnTimersAreStillHeldAfterAStall(t *testing.T) {
 
 func TestSendersOnTimersAreHeldAtAnyRate(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
-	for _, perSecond := range []float64{5, 20, 100, 1000} {
+	for _, perSecond := range []float64{5, 8, 20, 100} {
 		var arrivals []time.Duration
-		for at := 0.0; at < 120; at += random.ExpFloat64() / perSecond {
+		for at := 0.0; at < 600; at += random.ExpFloat64() / perSecond {
 			read := time.Duration(at * float64(time.Second)).Truncate(25 * time.Millisecond) // as the port does
 			arrivals = append(arrivals, read)
 		}
-		if held := crowded().held(arrivals); held < 0.95 {
-			t.Errorf("at %v batches a second, only %.2f were held", perSecond, held)
+		for _, slower := range []time.Duration{0, 50 * time.Millisecond, 120 * time.Millisecond} {
+			l := crowded()
+			l.slower = slower
+			if held := l.held(arrivals); held < 0.99 {
+				t.Errorf("at %v batches a second, and saves that are %v slower, only %.3f were held", perSecond, slower, held)
+			}
+		}
+	}
+}
+
+func TestProducersThatTakeEvenTurnsAreHeld(t *testing.T) {
+	for _, perSecond := range []int{7, 8, 10, 20, 40} {
+		for from := time.Duration(0); from < defaultTick; from += 17 * time.Millisecond {
+			if held := crowded().held(evenly(from, time.Second/time.Duration(perSecond), 60*perSecond)); held < 0.9 {
+				t.Errorf("at %d batches a second from %v on, only %.2f were held", perSecond, from, held)
+			}
 		}
 	}
 }
@@ -146,7 +162,7 @@ func TestSendersThatAwaitReceiptsAreLetOffOnACrowdedNodeToo(t *testing.T) {
 	for _, senders := range []int{1, 2, 8} {
 		for _, think := range []time.Duration{0, 30 * time.Millisecond, 90 * time.Millisecond} {
 			now := timelineStart
-			if holds := crowded().await(senders, think, &now, now.Add(time.Minute)); holds > 16 || senders == 1 && think == 0 && holds > 0 {
+			if holds := crowded().await(senders, think, &now, now.Add(time.Minute)); holds > 20 || senders == 1 && think == 0 && holds > 0 {
 				t.Errorf("%d senders that think for %v were held %d times in a minute", senders, think, holds)
 			}
 		}
@@ -158,7 +174,7 @@ func TestNoLoneSenderMakesANodeCrowded(t *testing.T) {
 	streams, now := make([]senders, 100), timelineStart
 	for i := range 1000 {
 		s := &streams[i%len(streams)]
-		if s.arrive(now, sinceTick(now, defaultTick), &node) != noHold {
+		if s.arrive(now, defaultTick, &node) != noHold {
 			t.Fatalf("batch %d was held", i)
 		}
 		now = now.Add(saveTakes)

@@ -107,8 +107,8 @@ func (n *Node) findSavedEvents(ctx context.Context, b *batch) error {
 // buildRepeat parses all of a batch's events into a block that is only looked at. It charges no rate, and no quota refuses it.
 func (n *Node) buildRepeat(ctx context.Context, b *batch) (_ writer.Repeat, release func(), err error) {
 	whole := &batch{
-		tenant: b.tenant, dataset: b.dataset, format: b.format, encoding: b.encoding, sent: b.sent, text: b.text, identity: b.identity,
-		arrival: b.arrival, held: b.held, queueTimeout: b.queueTimeout, charged: true, isRepeat: true, rowIDs: []shard.EventID{},
+		tenant: b.tenant, dataset: b.dataset, body: b.body, waiting: waiting{queueTimeout: b.queueTimeout},
+		charges: charges{charged: true, isRepeat: true}, eventIDs: eventIDs{identity: b.identity, rowIDs: []shard.EventID{}},
 	}
 	events, err := n.build(ctx, []*batch{whole})
 	return writer.Repeat{Block: events, Events: whole.rowIDs}, func() {

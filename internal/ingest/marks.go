@@ -19,7 +19,7 @@ func (b *batch) needsMarks() bool { return b.Keyed && b.KeyTime == 0 && !b.repla
 // markOfKey is the mark of a batch whose key is a hash of its request. It is the same for each selection of the request's events.
 func markOfKey(key shard.Key) block.Mark { return block.Mark(key) }
 
-func slicingOf(r Request) *writer.Slicing {
+func slicingOf(r *Request) *writer.Slicing {
 	if r.SliceKeys == nil {
 		return nil
 	}

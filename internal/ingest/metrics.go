@@ -15,8 +15,11 @@ type metrics struct {
 	batches                                                     *prometheus.CounterVec
 	events, bodyBytes, blocks, blockBytes, forwarded, ejections prometheus.Counter
 	repeatedEvents, lookups, ticked, tombstoneMatches           prometheus.Counter
-	seconds                                                     prometheus.Histogram
-	share, slowed                                               prometheus.Gauge
+	atDoor                                                      prometheus.Counter
+	// These are some of batches.
+	saved, overLimit prometheus.Counter
+	seconds          prometheus.Histogram
+	share, slowed    prometheus.Gauge
 	// warnings keeps an outage from flooding the node's log.
 	warnings rate.Sometimes
 }
@@ -44,6 +47,7 @@ func newMetrics(reg prometheus.Registerer, m *memory.Budget) *metrics {
 		ticked:         counter("ticked_batches_total", "Batches that were saved in a block that others shared, and that left on a tick."),
 
 		tombstoneMatches: counter("tombstone_matches_total", "Marks that lookups found among those of deleted events."),
+		atDoor:           counter("door_refusals_total", "Batches that were refused for the node's load as soon as they were read."),
 		seconds: with.NewHistogram(prometheus.HistogramOpts{
 			Name: "shardlog_ingest_seconds", Help: "Time from the start of a batch to its receipt.",
 			Buckets: prometheus.ExponentialBuckets(0.001, 2, 15),
@@ -56,7 +60,7 @@ func newMetrics(reg prometheus.Registerer, m *memory.Budget) *metrics {
 		}),
 		warnings: rate.Sometimes{Interval: 5 * time.Second},
 	}
-	all.batches.WithLabelValues("saved")
+	all.saved, all.overLimit = all.batches.WithLabelValues("saved"), all.batches.WithLabelValues(string(apierr.OverLimit))
 	all.batches.WithLabelValues("duplicate")
 	for _, code := range apierr.Codes {
 		all.batches.WithLabelValues(string(code))
@@ -74,6 +78,6 @@ func (m *metrics) answered(r Receipt, err error, took time.Duration) {
 		m.batches.WithLabelValues("duplicate").Inc()
 		return
 	}
-	m.batches.WithLabelValues("saved").Inc()
+	m.saved.Inc()
 	m.events.Add(float64(r.Events))
 }

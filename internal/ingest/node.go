@@ -194,6 +194,7 @@ type Node struct {
 	lookups        lookups
 	sampleDatasets sampleDatasets
 	overload       *overload
+	turns          turns
 	congestion     limit.Limiter[shard.TenantID]
 	surges         *surges
 	backlog        backlog

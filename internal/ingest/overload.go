@@ -4,8 +4,10 @@ import (
 	"maps"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/lanternwatch/shardlog/client/affinity"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/ingest/memory"
 	"github.com/lanternwatch/shardlog/internal/shard"
@@ -25,7 +27,8 @@ const (
 	maxRetryAfter       = 20 * time.Second
 )
 
-var errTooMany = apierr.New(apierr.OverLimit, "the node has too many of this tenant's batches in progress: send this one again shortly")
+// ErrTooMany refuses a batch before anything is done for it.
+var ErrTooMany = apierr.New(apierr.OverLimit, "the node has too many of this tenant's batches in progress: send this one again shortly")
 
 var errCongested = apierr.New(apierr.OverLimit, "the cluster is saving this tenant's batches too slowly to take another in time: send it again shortly")
 
@@ -33,7 +36,7 @@ var errGathererBusy = apierr.New(apierr.OverLimit, "the node that gathers this p
 
 // isShed reports whether a batch was refused for the node's load.
 func isShed(err error) bool {
-	return err == errTooMany || err == memory.ErrExhausted || err == errNoProcessor || err == errPartitionBusy || err == errBlobsBusy || err == errCongested ||
+	return err == ErrTooMany || err == memory.ErrExhausted || err == errNoProcessor || err == errPartitionBusy || err == errBlobsBusy || err == errCongested ||
 		err == errGathererBusy
 }
 
@@ -41,6 +44,8 @@ func isShed(err error) bool {
 type overload struct {
 	returnGap  time.Duration
 	maxBatches int
+	// full is set while batches has reached maxBatches.
+	full atomic.Bool
 
 	mu      sync.Mutex
 	tenants map[shard.TenantID]*shedding
@@ -50,7 +55,8 @@ type overload struct {
 }
 
 type shedding struct {
-	last time.Time
+	// last is when it last had a batch refused, and lost when that was after the batch had been let in.
+	last, lost time.Time
 	// booked is when the latest batch that was refused is due back.
 	booked time.Time
 }
@@ -66,29 +72,62 @@ func newOverload(processors, maxBatches int) *overload {
 func (o *overload) enter(tenant shard.TenantID) bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.batches >= o.maxBatches && o.batchesOf[tenant]*len(o.batchesOf) >= o.maxBatches {
+	if !o.hasRoom(tenant) {
 		return false
 	}
 	o.batches++
 	o.batchesOf[tenant]++
+	o.full.Store(o.batches >= o.maxBatches)
 	return true
+}
+
+// hasRoom needs o.mu.
+func (o *overload) hasRoom(tenant shard.TenantID) bool {
+	return o.batches < o.maxBatches || o.batchesOf[tenant]*len(o.batchesOf) < o.maxBatches
+}
+
+// wouldRefuse is enter for a caller that only asks.
+func (o *overload) wouldRefuse(tenant shard.TenantID) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return !o.hasRoom(tenant)
+}
+
+func (o *overload) inProgress() int {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.batches
 }
 
 func (o *overload) leave(tenant shard.TenantID) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.batches--
+	o.full.Store(o.batches >= o.maxBatches)
 	o.batchesOf[tenant]--
 	if o.batchesOf[tenant] == 0 {
 		delete(o.batchesOf, tenant)
 	}
 }
 
-// shed notes that a batch was lost to the load, and returns when it should be sent again.
-// Each tenant has its own bookings, so one that ignores them delays only itself.
+// shed notes that a batch which was let in was lost to the load, and returns when it should be sent again.
 func (o *overload) shed(tenant shard.TenantID, now time.Time) (retryAfter time.Duration) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	retryAfter = o.book(tenant, now)
+	o.tenants[tenant].lost = now
+	return retryAfter
+}
+
+// turnAway is shed for a batch that was not let in. That keeps the queues short, so those in them may go on waiting.
+func (o *overload) turnAway(tenant shard.TenantID, now time.Time) (retryAfter time.Duration) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.book(tenant, now)
+}
+
+// book needs o.mu. Each tenant has its own bookings, so one that ignores them delays only itself.
+func (o *overload) book(tenant shard.TenantID, now time.Time) (retryAfter time.Duration) {
 	s := o.tenants[tenant]
 	if s == nil {
 		s = &shedding{}
@@ -107,7 +146,7 @@ func (o *overload) shed(tenant shard.TenantID, now time.Time) (retryAfter time.D
 func (o *overload) queueTimeout(tenant shard.TenantID) time.Duration {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.tenants[tenant] != nil {
+	if s := o.tenants[tenant]; s != nil && time.Since(s.lost) <= calmAfter {
 		return overloadedWait
 	}
 	return maxWait
@@ -120,3 +159,26 @@ func (o *overload) sweep(now time.Time) (overloaded bool) {
 	maps.DeleteFunc(o.tenants, func(_ shard.TenantID, s *shedding) bool { return now.Sub(s.last) > calmAfter })
 	return len(o.tenants) > 0
 }
+
+// enter lets a batch in, unless the node has too much to do. The caller must then leave n.overload.
+func (n *Node) enter(tenant shard.TenantID, cost float64) bool {
+	return n.turns.admits(tenant, cost, time.Now(), false) && n.overload.enter(tenant)
+}
+
+// IsShedding reports whether Shed may refuse any batch.
+func (n *Node) IsShedding() bool { return n.overload.full.Load() || n.turns.limiting.Load() }
+
+// Shed refuses a small batch that Ingest would refuse with ErrTooMany, and counts it as that does. The hint may be nil.
+func (n *Node) Shed(id shard.DatasetID, key string) (retryAfter time.Duration, hint *affinity.Hint, refused bool) {
+	now := time.Now()
+	if n.turns.admits(id.Tenant, 1, now, true) && !n.overload.wouldRefuse(id.Tenant) {
+		return 0, nil, false
+	}
+	n.metrics.overLimit.Inc()
+	n.metrics.atDoor.Inc()
+	return n.overload.turnAway(id.Tenant, now), n.hintFor(id, key), true
+}
+
+// RefusalGap returns the least time between refusals that leaves the node its time for batches. It is zero if the node has
+// time to spare. So it is if only a few tenants want too much, since their queue must not keep the others from connecting.
+func (n *Node) RefusalGap() time.Duration { return n.turns.refusalGap() }

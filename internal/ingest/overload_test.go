@@ -15,6 +15,8 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
 	"github.com/lanternwatch/shardlog/internal/event"
 	"github.com/lanternwatch/shardlog/internal/ingest/memory"
+	"github.com/lanternwatch/shardlog/internal/log/logtest"
+	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
@@ -182,4 +184,44 @@ func TestArrowUnfoldsNoFurtherThanTheBudget(t *testing.T) {
 			t.Errorf("%d bytes were unfolded with a limit of %d", work.Bytes(), limit)
 		}
 	}
+}
+
+func TestShedRefusesWhatIngestWouldAndAsksNoLog(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		var asked atomic.Int64
+		n := newCluster(t).fleet(2, func(cfg *Config) { cfg.MaxBatches, cfg.Log = 4, askedLog{cfg.Log, &asked} })[0]
+		id := shard.DatasetID{Tenant: acme.ID, Name: "logs"}
+		for range 4 {
+			if _, _, refused := n.Shed(id, "k"); refused || n.IsShedding() {
+				t.Fatal("a node with room refuses")
+			}
+			n.overload.enter(acme.ID)
+		}
+		var a advice
+		_, err := n.Ingest(WithSender(t.Context(), &a), acme, one("k"))
+		wait, hint, refused := n.Shed(id, "k")
+		if !apierr.Is(err, apierr.OverLimit) || !n.IsShedding() || !refused || wait <= 0 || hint == nil || *hint != a.hint || asked.Load() > 0 {
+			t.Errorf("Ingest gave %v and %v, and Shed %v, %v and %v, after %d questions", err, a.hint, wait, hint, refused, asked.Load())
+		}
+		if _, _, refused := n.Shed(shard.DatasetID{Tenant: 2, Name: "logs"}, "k"); refused {
+			t.Error("a tenant with nothing in progress is refused")
+		}
+	})
+}
+
+func TestAGroupWhoseSendersHaveLeftIsNotStored(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		n := c.node(Config{Limits: func(shard.TenantID) quota.Limits { return quota.Limits{} }})
+		_, err := n.Ingest(t.Context(), acme, one("first"))
+		c.must(err)
+		// A new field has the writer ask the log, after the block is built.
+		c.log.SetHook(func(context.Context, logtest.Call) error { time.Sleep(time.Second); return nil })
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, err = n.Ingest(ctx, acme, request("k", `{"id":"k","new":1}`))
+		if blobs := len(c.blobs.Names()); !apierr.Is(err, apierr.OverLimit) || blobs != 1 {
+			t.Errorf("got %v, and there are %d blobs", err, blobs)
+		}
+	})
 }

@@ -44,11 +44,11 @@ func (n *Node) Refund(t Tenant, limit quota.Limit, amount int) {
 
 // checkRates refuses a batch before its body is read, if the tenant has nothing left.
 func (n *Node) checkRates(t Tenant) error {
-	err := n.Take(t, quota.EventsPerSecond, 0)
-	if err != nil {
+	limits, now := n.cfg.Limits(t.ID), time.Now()
+	if err := n.rates.TakeWithin(limits, quota.Tenant(t.ID), quota.EventsPerSecond, 0, now); err != nil {
 		return err
 	}
-	return n.Take(t, quota.BatchesPerSecond, 0)
+	return n.rates.TakeWithin(limits, quota.Tenant(t.ID), quota.BatchesPerSecond, 0, now)
 }
 
 // A Waiver keeps the refusal by a rate or a quota that a request was spared as a repeat. A nil one keeps nothing.
@@ -70,17 +70,13 @@ func (w *Waiver) Refusal() error {
 }
 
 // repeatsInDebt reports whether a batch that a rate would hold off has a receipt. Its key could be forgotten meanwhile.
-func (n *Node) repeatsInDebt(ctx context.Context, id shard.DatasetID, r Request, refusal error) bool {
+func (n *Node) repeatsInDebt(ctx context.Context, id shard.DatasetID, r *Request, refusal error) bool {
 	if r.Waiver.Refusal() != nil { // an earlier batch of its request has found that
 		return true
 	}
 	if r.Key == "" || r.Offsets != nil || !n.MayLookUp(id, r.Key, 1, refusal) {
 		return false
 	}
-	if !n.overload.enter(id.Tenant) {
-		return false
-	}
-	defer n.overload.leave(id.Tenant)
 	if r.Replaces {
 		ctx, cancel := context.WithTimeout(ctx, receiptTimeout)
 		defer cancel()
@@ -100,11 +96,12 @@ func (n *Node) chargeRates(b *batch) error {
 
 // Prepay charges the tenant's rates for several batches together, or returns a apierr.OverLimit.
 func (n *Node) Prepay(t Tenant, batches, events int) error {
-	err := n.Take(t, quota.BatchesPerSecond, batches)
+	limits, now := n.cfg.Limits(t.ID), time.Now()
+	err := n.rates.TakeWithin(limits, quota.Tenant(t.ID), quota.BatchesPerSecond, int64(batches), now)
 	if err != nil {
 		return err
 	}
-	err = n.Take(t, quota.EventsPerSecond, events)
+	err = n.rates.TakeWithin(limits, quota.Tenant(t.ID), quota.EventsPerSecond, int64(events), now)
 	if err != nil {
 		n.Refund(t, quota.BatchesPerSecond, batches)
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/client/affinity"
+	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
 // Sender is the connection that a batch came by. It is told how the next could be taken more cheaply.
@@ -27,7 +28,7 @@ func WithSender(ctx context.Context, s Sender) context.Context {
 // doubtEvery is about how many slow batches get their hint for each that does not.
 const doubtEvery = 8
 
-// advise is for a batch that has been saved or shed.
+// advise is for a batch that has been saved.
 func (n *Node) advise(ctx context.Context, b *batch, key string) {
 	s, ok := ctx.Value(senderKey{}).(Sender)
 	if !ok {
@@ -48,4 +49,28 @@ func (n *Node) advise(ctx context.Context, b *batch, key string) {
 		hint.Parts = uint32(n.datasets.KnownWidth(b.dataset))
 	}
 	s.NoteAffinity(hint, key)
+}
+
+// adviseRefused keeps the sender of a batch that got 429 with its gatherer. Anywhere else its next try would cost more.
+func (n *Node) adviseRefused(ctx context.Context, t Tenant, r *Request) {
+	s, ok := ctx.Value(senderKey{}).(Sender)
+	if !ok || r.Replaces || r.Length > maxForwardBytes {
+		return
+	}
+	s.NoteLinger(true)
+	if hint := n.hintFor(shard.DatasetID{Tenant: t.ID, Name: r.Dataset}, r.Key); hint != nil {
+		s.NoteAffinity(*hint, r.Key)
+	}
+}
+
+// hintFor is for a small batch that has not been routed. It returns nil if any node would do.
+func (n *Node) hintFor(id shard.DatasetID, key string) *affinity.Hint {
+	if key == "" || len(*n.peers.Load()) == 0 || n.cfg.Cordoned != nil && n.cfg.Cordoned() {
+		return nil
+	}
+	to := n.rankedGatherer(n.datasets.GuessShard(id, shard.KeyOf(key)), n.cfg.Peers)
+	if to == nil {
+		return nil
+	}
+	return &affinity.Hint{To: to.Name, From: n.cfg.Name, Parts: uint32(n.datasets.KnownWidth(id))}
 }

@@ -31,7 +31,7 @@ func TestAnIngestNodesBoundsAddUpToItsBudget(t *testing.T) {
 						t.Errorf("an idle node of %d MiB refuses its largest batch", budget>>20)
 					}
 				case 'c':
-					for range httpserver.ConnectionLimit(budget) {
+					for range httpserver.IngestConnections(budget) {
 						take(connectionBytes, ceiling.Take(connectionBytes, 0))
 					}
 				case 's':

@@ -319,7 +319,9 @@ func (n *node) serve(ctx, handover context.Context, listener net.Listener, port 
 	n.view.BorrowFrom(!n.self.Role.Stores(), func(ctx context.Context, after logtypes.Position) []control.Copy {
 		return n.api.Nodes.ControlCopies(ctx, n.lenders(), n.file.AdminToken, after)
 	})
-	server := httpserver.New(n.lameDuck.Wrap(api.NewHandler(n.api, n.logger, n.metrics)), n.memory, n.ceiling, n.logger)
+	calls := api.NewHandler(n.api, n.logger, n.metrics)
+	server := httpserver.New(n.lameDuck.Wrap(calls), n.memory, n.ceiling, n.logger)
+	httpserver.SetDoor(server, calls.Door)
 
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()

@@ -77,7 +77,7 @@ func (n *node) beIngest() error {
 		Name: n.self.Name, Members: ingestMembers.founders(n.file), Cordoned: n.cordoned, ClusterVersion: n.view.ClusterVersion,
 		Log: n.log, Blobs: blobs, Shards: n.file.Shards, Limits: limits, KeyWindow: time.Duration(n.file.KeyWindow),
 		MemoryBytes: n.memory, MaxBatchBytes: batchBytes, Ceiling: n.ceiling,
-		MaxBatches: httpserver.ConnectionLimit(n.memory) / 2, Processors: coresForWork(), Now: n.clock.Estimate, Clock: n.clock,
+		MaxBatches: httpserver.IngestConnections(n.memory) / 2, Processors: coresForWork(), Now: n.clock.Estimate, Clock: n.clock,
 	}
 	if n.file.Hurry {
 		cfg.Search = dataset.HurriedSearch
@@ -114,7 +114,7 @@ func (n *node) beIngest() error {
 	})
 	dryRuns := query.NewDryRunner(queryNodes, queryMembers.founders(n.file))
 	queryMembers.watch(n, dryRuns.SetMembers)
-	n.api.DryRuns = dryRuns
+	n.api.DryRuns, n.api.Shedder = dryRuns, role
 	n.api.Shards = dataset.New(writer.New(writer.Config{Log: n.anyHistory, Blobs: blobs, Layout: n.layout(), Now: n.clock.Estimate, Clock: n.clock}))
 	n.api.Reconciler = &rollback.Cluster{Log: n.anyHistory, Blobs: blobs, Layout: n.layout(), KeyWindow: cfg.KeyWindow, Clock: n.clock, ClusterVersion: n.view.ClusterVersion}
 	repairs := operator.Config{Cluster: n.file, View: n.view, Nodes: n.api.Nodes, Witness: n.api.Witness, Reconciler: n.api.Reconciler}

@@ -41,6 +41,8 @@ type Block struct {
 	Arrivals []int64
 	// HasRoom is set if ReserveRoom has admitted all of its batches.
 	HasRoom bool
+	// BeforePut, if set, is called when the block is about to be stored. Save returns its error, and has saved nothing then.
+	BeforePut func() error
 	// BeforeAppend, if set, is called once the block is stored. Save returns its error, and appends no record then.
 	BeforeAppend func(context.Context) error
 
@@ -102,6 +104,11 @@ func (c *Client) Save(ctx context.Context, id shard.DatasetID, to logtypes.Shard
 			return Saved{}, err
 		}
 		record.ListVersion = c.ListVersion()
+		if b.BeforePut != nil {
+			if err := b.BeforePut(); err != nil {
+				return Saved{}, err
+			}
+		}
 		if !b.isRepeat { // whose record can only fetch its first verdict
 			if err := c.Blobs.Put(ctx, record.Block.Blob.Name(to), b.Bytes); err != nil {
 				c.DiscardRefused(ctx, to, err, record.Block.Blob)

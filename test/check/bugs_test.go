@@ -28,6 +28,8 @@ const (
 	cuts    = "--faults=cut-minority,cut-majority --hold=5s --duration=30s"
 	calm    = "--faults=kill-sequencer --hold=1s --rest=8s --duration=25s --watch-rate=4000"
 	scrapes = kills + " --also=samples --no-erasure"
+	// writeFlood needs nodes that take few batches at once.
+	writeFlood = "--faults=write-flood,kill --hold=1s --duration=15s --memory=128MiB --require=ingest_door_refusals_total"
 	// lateResends lasts for several lives of a key.
 	lateResends = "--faults=kill --hold=1s --duration=80s --key-window=12s --also=marks"
 	summarized  = "--faults=kill --hold=1s --rest=3s --duration=40s --no-erasure --also=summaries"
@@ -84,15 +86,16 @@ var plantedBugs = []plantedBug{
 	{history.Errors, "a repeat is compared with more of its hash than its receipt keeps", "idempotency/content.go", " || r.Tail == tail.Shortened()", "", kills},
 	{history.Recovers, "a reader loads a checkpoint without its receipt files", "shard/catalog.go",
 		"	return c, nil\n}\n\nfunc (c *Catalog) advance", "c.ReceiptFiles = nil\nreturn c, nil\n}\n\nfunc (c *Catalog) advance", kills + " --require=receipt_files_total"},
-	{history.Keys, "a repeat is told that it was first", "ingest/ingest.go", "Duplicate: true}", "Duplicate: false}", kills},
+	{history.Keys, "a repeat is told that it was first", "ingest/save.go", "Duplicate: true}", "Duplicate: false}", kills},
 	{history.Exact, "a deletion vector is taken to cover later deletes", "replay/hide.go",
 		"case ticket > h.Block.SearchedThrough():", "case h.Block.Vector == nil:", "--faults=kill-sequencer --hold=1s --rest=8s --duration=40s --rate=12000"},
 	{history.Deletes, "a repeated delete is applied again", "shard/keys.go",
 		"return Verdict{First: first.Position, Span: uint32(first.Shard), Meaning: m.meanings[key]}, true", "return Verdict{}, false", kills},
-	{history.Refusals, "a batch is refused after it was saved", "ingest/ingest.go",
+	{history.Refusals, "a batch is refused after it was saved", "ingest/save.go",
 		"if g.saved.Position != 0 {", "if g.saved.Position%32 == 1 {\nreturn Receipt{}, apierr.New(apierr.OverLimit, \"busy\")\n} else if g.saved.Position != 0 {", kills},
-	{history.Once, "a block that leaves on a tick has only its first batch's key", "ingest/ingest.go", "	block := *b\n",
+	{history.Once, "a block that leaves on a tick has only its first batch's key", "ingest/store.go", "	block := *b\n",
 		"block := *b\nfor i := 1; g.ticks > 0 && i < len(b.Batches); i++ {\nblock.Batches[i].Key[15]++\n}\n", kills + " --require=ingest_ticked_batches_total"},
+	{history.Refusals, "a batch that is refused at the door goes on to be saved", "httpserver/door.go", "	return true, err\n", "return false, err\n", writeFlood},
 	{history.Retention, "a change of settings forgets the expiry", "shard/apply_route.go",
 		"d.Exists, d.Settings = true, r.Settings", "d.Exists, d.Settings, d.Expiry = true, r.Settings, Expiry{}", kills},
 	// Stamps that are ahead void requests. They expire nothing, since that takes witnessed time too.

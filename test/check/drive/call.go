@@ -2,6 +2,7 @@ package drive
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -26,6 +27,8 @@ type request struct {
 	// replied, if set, is shown the header of a success.
 	replied func(http.Header)
 	grpc    bool
+	// client, if set, takes the place of the usual one.
+	client *http.Client
 }
 
 func newClient(trust *tls.Config, http2 bool) *http.Client {
@@ -124,7 +127,7 @@ func (d *Driver) exchange(ctx context.Context, r request) (resp *http.Response, 
 			req.Header.Set(name, value)
 		}
 	}
-	client := d.http
+	client := cmp.Or(r.client, d.http)
 	if r.grpc {
 		client = d.http2
 	}

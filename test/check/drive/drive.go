@@ -49,6 +49,7 @@ type Config struct {
 
 // A Driver runs the clients of one run.
 type Driver struct {
+	flood       writeFlood
 	cfg         Config
 	record      *history.Recorder
 	http, http2 *http.Client
@@ -94,6 +95,7 @@ type lane struct {
 // New creates the run's tenants and datasets.
 func New(cfg Config, record *history.Recorder) (*Driver, error) {
 	d := &Driver{cfg: cfg, record: record, http: newClient(cfg.Trust, false), http2: newClient(cfg.Trust, true)}
+	d.flood.client = newFloodClient(cfg.Trust)
 	d.SetNodes(cfg.Nodes)
 	d.retrying, d.giveUp = context.WithCancel(context.Background())
 	rng := d.rand(0)

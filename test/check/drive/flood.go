@@ -2,6 +2,7 @@ package drive
 
 import (
 	"context"
+	"crypto/tls"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -61,4 +62,43 @@ func (d *Driver) askInFlood(rng *rand.Rand, node Node, l *lane) (status int) {
 	d.call(&op, request{node: node, method: "POST", path: "/v1/query", token: l.token, body: body, timeout: 4 * time.Second}, &op.Answer)
 	d.record.Add(&op)
 	return op.Status
+}
+
+// floodSenders is more than an ingest node of 128 MiB has batches in progress, and floodBatches how many each sends at most.
+const floodSenders, floodBatches = 300, 6
+
+// writeFlood is what the batches of a flood have in common.
+type writeFlood struct {
+	// client keeps every sender's connection, since a node refuses a connection's first request in another way.
+	client  *http.Client
+	refused atomic.Int64
+}
+
+func newFloodClient(trust *tls.Config) *http.Client {
+	client := newClient(trust, false)
+	client.Transport.(*http.Transport).MaxIdleConnsPerHost = floodSenders
+	return client
+}
+
+// FloodWrites sends one dataset more small batches at once than its nodes take. Stop reports whether any was refused for that.
+func (d *Driver) FloodWrites(seed uint64) (stop func() bool) {
+	isPlain := func(l *lane) bool { return l.Standard == nil && l.Features == nil && !l.Drops && !l.Expires }
+	l := d.lanes[slices.IndexFunc(d.lanes, isPlain)]
+	before := d.flood.refused.Load()
+	var senders sync.WaitGroup
+	for i := range uint64(floodSenders) {
+		senders.Go(func() {
+			rng := rand.New(rand.NewPCG(seed, i))
+			for range floodBatches {
+				op := d.newBatch(rng, l)
+				op.Batch.Rows, op.Batch.Flood = 1+rng.IntN(4), true
+				d.persist(rng, l, op)
+			}
+		})
+	}
+	return func() bool {
+		senders.Wait()
+		d.flood.client.CloseIdleConnections()
+		return d.flood.refused.Load() > before
+	}
 }

@@ -3,6 +3,7 @@ package drive
 import (
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -220,8 +221,14 @@ func (d *Driver) sendBatch(rng *rand.Rand, l *lane, op *history.Op) {
 	if op.Batch.Replaces {
 		r.method = "PUT"
 	}
+	if op.Batch.Flood {
+		r.client = d.flood.client
+	}
 	r.header = header
 	d.call(op, r, &op.Receipt)
+	if op.Batch.Flood && op.Status == http.StatusTooManyRequests {
+		d.flood.refused.Add(1)
+	}
 }
 
 func (d *Driver) resize(rng *rand.Rand, l *lane) {

@@ -130,6 +130,8 @@ type Batch struct {
 	WholeSeconds bool `json:",omitzero"`
 	// Offsets, if set, is its place in a source.
 	Offsets *Offsets `json:",omitzero"`
+	// Flood says that it is one of too many.
+	Flood bool `json:",omitzero"`
 	// Replaces says that it takes the place of all other events.
 	Replaces bool `json:",omitzero"`
 }

@@ -69,6 +69,7 @@ var kinds = []kind{
 	{name: "mixed-versions", inject: (*strike).mixVersions, alone: true, named: true, masked: true},
 	{name: "pause-all", inject: func(s *strike) func() bool { return s.pause(s.aim(s.nodes...)) }, holds: 2, alone: true, named: true},
 	{name: "clock-skew-beside-dead-log", inject: (*strike).skewBesideDeadLog, holds: 9, alone: true, named: true},
+	{name: "write-flood", inject: func(s *strike) func() bool { return s.clients.FloodWrites(s.rng.Uint64()) }, alone: true, named: true},
 	{name: "late-tries", inject: (*strike).lateTries, alone: true, named: true},
 	{name: "kill-in-a-drop", inject: (*strike).killInADrop, alone: true, named: true},
 	{name: "pause-with-backlog", inject: func(s *strike) func() bool { return s.pauseWithBacklog(false) }, holds: 9, alone: true, named: true},

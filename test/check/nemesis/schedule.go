@@ -44,6 +44,8 @@ type Clients interface {
 	AwaitServiceDuringFault() error
 	// Flood asks more of the query nodes than they can serve. Stop reports whether they refused any of it.
 	Flood(seed uint64) (stop func() bool)
+	// FloodWrites does the same to the ingest nodes, if their memory is small.
+	FloodWrites(seed uint64) (stop func() bool)
 	// These run scripts around a fault of one ingest node, judge them, and report whether it bit: see drive/late.go.
 	RepeatHeldCalls(seed uint64, victim string, pause func() (wake func() bool)) bool
 	CutDropsShort(victim string, kill func()) bool
