@@ -57,6 +57,7 @@ type senders struct {
 	promptSenders int
 	// wasHeld is set if the last batch came outside that time.
 	wasHeld bool
+	trial   trial
 }
 
 // arrive counts a batch, and says how long to hold it. The batch must then be counted by answer.
@@ -69,6 +70,9 @@ func (s *senders) arrive(now time.Time, tick time.Duration, node *crowd) hold {
 	}
 	follows := took <= followWithin
 	crowded := node.arrive(now, sinceReceipt > atOnce)
+	if s.trial.arrive(now, sinceReceipt) {
+		s.promptUntil = endOfPrompt(now)
+	}
 	s.unanswered, s.arrived = s.unanswered+1, now
 	switch {
 	case overlaps:
@@ -120,19 +124,24 @@ func (s *senders) answer(now time.Time, batches int, node *crowd) {
 }
 
 // tick follows each tick that some of the stream's batches have waited for.
-func (s *senders) tick(now time.Time) {
+func (s *senders) tick(now time.Time, node *crowd) {
 	switch {
 	case s.followers < 0:
 		s.followers = 0
 	case s.followers > 0 && now.Sub(s.arrived) >= followWithin:
 		s.evidence += float64(s.followers) * math.Log2(float64(defaultTick)/float64(s.slowest))
 		if s.evidence >= enoughEvidence {
-			// All nodes end that together, so that senders which go from one to another are held only once.
-			s.promptUntil, s.promptSenders = now.Add(promptFor*3/2).Truncate(promptFor), 2*s.followers+spareSenders
+			s.promptUntil, s.promptSenders = endOfPrompt(now), 2*s.followers+spareSenders
 		}
 		s.followers = 0
 	}
+	if !now.Before(s.promptUntil) && s.trial.tick(now, node) {
+		s.promptUntil, s.promptSenders = s.trial.ends, 2*int(s.trial.usual)+spareSenders
+	}
 }
+
+// endOfPrompt is the same on all nodes, so that senders which go from one to another are held only once.
+func endOfPrompt(now time.Time) time.Time { return now.Add(promptFor * 3 / 2).Truncate(promptFor) }
 
 // crowd tells whether a node's streams are many enough to gain by leaving together. No lone sender can make it so.
 type crowd struct {
@@ -140,6 +149,7 @@ type crowd struct {
 	// count is of the second from since on.
 	count        int
 	since, until time.Time
+	lastTrial    time.Time
 }
 
 // arrive counts a batch, and reports whether the node is crowded.

@@ -25,7 +25,7 @@ var timelineStart = time.Unix(1_800_000_000, 0).Add(777 * time.Millisecond)
 func (l *timeline) send(now time.Time) (answered time.Time, until hold) {
 	if l.leaving > 0 && !now.Before(l.nextTick) {
 		l.answerUpTo(l.nextTick)
-		l.tick(l.nextTick)
+		l.tick(l.nextTick, &l.node)
 		l.leaving = 0
 	}
 	l.answerUpTo(now)
@@ -165,6 +165,26 @@ func TestSendersThatAwaitReceiptsAreLetOffOnACrowdedNodeToo(t *testing.T) {
 			if holds := crowded().await(senders, think, &now, now.Add(time.Minute)); holds > 20 || senders == 1 && think == 0 && holds > 0 {
 				t.Errorf("%d senders that think for %v were held %d times in a minute", senders, think, holds)
 			}
+		}
+	}
+}
+
+func TestASenderThatAwaitsReceiptsBesideProducersOnTimersKeepsMostOfItsRate(t *testing.T) {
+	const length = time.Minute
+	for _, think := range []time.Duration{0, 20 * time.Millisecond} {
+		random := rand.New(rand.NewPCG(3, 4))
+		l, sent := crowded(), 0
+		for waiter, timer := timelineStart, timelineStart; waiter.Sub(timelineStart) < length; {
+			if timer.Before(waiter) {
+				l.send(timer)
+				timer = timer.Add(time.Duration(random.ExpFloat64() * float64(time.Second) / 20))
+				continue
+			}
+			answered, _ := l.send(waiter)
+			waiter, sent = answered.Add(think), sent+1
+		}
+		if most := int(length / (saveTakes + think)); sent < most*8/10 {
+			t.Errorf("thinking for %v, it sent %d batches of a possible %d", think, sent, most)
 		}
 	}
 }

@@ -82,7 +82,7 @@ func (j *batcher) depart(d *departure) {
 	var leaving []*group
 	for _, g := range d.groups {
 		if g.hold == untilTick {
-			g.stream.tick(now)
+			g.stream.tick(now, &j.crowd)
 		}
 		g.ticks++
 		switch p := g.partition; {

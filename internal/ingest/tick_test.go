@@ -83,7 +83,8 @@ func TestAllNodesBlocksLeaveOnTheSameTicks(t *testing.T) {
 					calls++
 				}
 			}
-			if calls > int(length/every) {
+			inTrials := 2 * int(length/trialGap) * int(trialTicks*defaultTick/period) // of each node, since these producers take even turns
+			if calls > int(length/every)+inTrials {
 				t.Errorf("with a batch every %v from each tenant, the store was woken %d times", period, calls)
 			}
 		})
