@@ -10,7 +10,6 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
-	"time"
 
 	"github.com/valyala/fasthttp"
 
@@ -22,8 +21,6 @@ import (
 type shutDoor struct{}
 
 func (shutDoor) IsShedding() bool { return true }
-
-func (shutDoor) RefusalGap() time.Duration { return 0 }
 
 func (shutDoor) Refuse(h *fasthttp.RequestHeader) (Refusal, bool) {
 	return Refusal{JSON: []byte("{}"), RetrySeconds: 7, Hint: &affinity.Hint{To: "a", From: "b", Parts: 1}}, string(h.RequestURI()) == "/refused"
