@@ -96,7 +96,8 @@ func newHTTPServer(h http.Handler, open *connections, log *slog.Logger) *http.Se
 			defer x.request.end()
 			// This is also a copy, since net/http needs its own request's Body as it was.
 			r = r.WithContext(context.WithValue(ingest.WithSender(clock.WithArrival(r.Context(), arrival), x), exchangeKey{}, x))
-			if r.ProtoMajor == 1 && (open.crowded() || connectionsAgeIsInDoubt(r)) {
+			// A load balancer's next probe would wait behind every newcomer, and it would then take the node for dead.
+			if r.ProtoMajor == 1 && (r.URL.Path != "/readyz" && open.crowded() || connectionsAgeIsInDoubt(r)) {
 				w.Header().Set("Connection", "close")
 			}
 			if r.ContentLength != 0 {

@@ -109,6 +109,10 @@ func (l *datingListener) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
+		if l.poller != nil && isAbandoned(accepted, l.TCPListener) {
+			accepted.Close()
+			continue
+		}
 		var tcp socket.TCP = accepted
 		if l.poller != nil {
 			tcp = l.poller.Adopt(accepted)
@@ -126,6 +130,13 @@ func (l *datingListener) Accept() (net.Conn, error) {
 		l.mu.Unlock()
 		return c, nil
 	}
+}
+
+// isAbandoned reports whether a connection's sender gave up while it waited in a long queue. To serve such connections
+// would keep the queue long, so that the next senders give up too. One that has only closed its half sends its request again.
+func isAbandoned(conn *net.TCPConn, listener *net.TCPListener) bool {
+	const longQueue, longWait = 64, 400 * time.Millisecond
+	return socket.Backlog(listener) >= longQueue && socket.PeerLeft(conn, longWait)
 }
 
 func (l *datingListener) Close() error {

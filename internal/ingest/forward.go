@@ -193,12 +193,13 @@ func (n *Node) forward(ctx context.Context, addr string, b *batch) (Receipt, err
 	if errors.Is(err, rpc.ErrNotSent) || code == codeDeclined || code == codeCordoned {
 		return n.saveInstead(ctx, b)
 	}
-	// A sender that hangs up at once proves nothing.
-	if took := time.Since(began) - n.cfg.Linger; (ctx.Err() == nil || took > slowForward) && n.isQuickerThan(max(took, stuckForward/slowerBy)) {
+	// A sender that hangs up proves nothing, unless it has waited many times as long as this node's own batches take.
+	took := time.Since(began) - n.cfg.Linger
+	if ctx.Err() == nil && n.isQuickerThan(max(took, stuckForward)/slowerBy) || took > slowForward && n.isQuickerThan(took/(2*slowerBy)) {
 		n.shun(addr)
 	}
 	// The gatherer may yet wake and save it, after any length of time.
-	if b.countsOnceForGood() {
+	if b.countsOnceForGood() && ctx.Err() == nil {
 		// A duplicate may be of the gatherer's copy, and then no earlier try saved it.
 		if receipt, err := n.saveInstead(ctx, b); err == nil && !receipt.Duplicate {
 			return receipt, nil

@@ -162,7 +162,7 @@ func (o *overload) sweep(now time.Time) (overloaded bool) {
 
 // enter lets a batch in, unless the node has too much to do. The caller must then leave n.overload.
 func (n *Node) enter(tenant shard.TenantID, cost float64) bool {
-	return n.turns.admits(tenant, cost, time.Now(), false) && n.overload.enter(tenant)
+	return n.turns.admits(tenant, cost, n.overload.inProgress(), time.Now(), false) && n.overload.enter(tenant)
 }
 
 // IsShedding reports whether Shed may refuse any batch.
@@ -171,7 +171,7 @@ func (n *Node) IsShedding() bool { return n.overload.full.Load() || n.turns.limi
 // Shed refuses a small batch that Ingest would refuse with ErrTooMany, and counts it as that does. The hint may be nil.
 func (n *Node) Shed(id shard.DatasetID, key string) (retryAfter time.Duration, hint *affinity.Hint, refused bool) {
 	now := time.Now()
-	if n.turns.admits(id.Tenant, 1, now, true) && !n.overload.wouldRefuse(id.Tenant) {
+	if n.turns.admits(id.Tenant, 1, n.overload.inProgress(), now, true) && !n.overload.wouldRefuse(id.Tenant) {
 		return 0, nil, false
 	}
 	n.metrics.overLimit.Inc()

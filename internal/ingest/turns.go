@@ -23,7 +23,10 @@ const (
 	lateBuild    = 200 * time.Millisecond
 	leastBatches = 256
 	// The budget begins after behindTicks late ones, and ends once it has been more than enough for as many.
-	behindTicks = 8
+	// A tick that is several times too late counts that often, up to mostPerTick, so that one stall is not enough.
+	behindTicks, mostPerTick = 8, 3
+	// While there is a budget, queueTicks times as many batches may be in progress. Probes of health wait behind their work.
+	queueTicks = 3
 	// Each late tick cuts it, and each other one raises it.
 	budgetCut, budgetRise = 0.93, 1.04
 	// A turn has the shares of up to longestTurn ticks.
@@ -82,7 +85,7 @@ func (t *turns) noteBuilt(now time.Time, sinceDue time.Duration, cost float64, i
 }
 
 // admits decides on a batch, and counts it. With onlyAsks, one that is let in is not counted.
-func (t *turns) admits(tenant shard.TenantID, cost float64, now time.Time, onlyAsks bool) bool {
+func (t *turns) admits(tenant shard.TenantID, cost float64, inProgress int, now time.Time, onlyAsks bool) bool {
 	if !t.watching.Load() {
 		return true
 	}
@@ -97,7 +100,8 @@ func (t *turns) admits(tenant shard.TenantID, cost float64, now time.Time, onlyA
 		a = &appetite{credit: longestTurn * t.share}
 		t.tenants[tenant] = a
 	}
-	admitted := t.budget == 0 || !a.rests && a.credit > -t.share
+	hasRoom := a.demand <= t.share || float64(inProgress) < max(queueTicks*t.budget, leastBatches)
+	admitted := t.budget == 0 || !a.rests && a.credit > -t.share && hasRoom
 	if admitted && onlyAsks {
 		return true
 	}
@@ -149,13 +153,14 @@ func (t *turns) adjustBudget(ticks int) (begins bool) {
 		t.budget *= budgetCut
 	case t.budget > 0:
 		t.budget *= math.Pow(budgetRise, float64(ticks))
-	case wasLate && t.behind+ticks > behindTicks:
-		t.budget, t.behind, t.ample = max(t.usual, 1), 0, 0
-		return true
 	case wasLate:
-		t.behind += min(ticks, 2) // One stall is no overload.
+		t.behind += min(max(int(t.lag/time.Duration(blocks)/lateBuild), 1), mostPerTick)
+		if t.behind >= behindTicks {
+			t.budget, t.behind, t.ample = max(t.usual, 1), 0, 0
+			return true
+		}
 	case blocks > 0 || ticks > 1:
-		t.behind = max(t.behind-2*ticks, 0)
+		t.behind = max(t.behind-ticks, 0)
 	}
 	return false
 }

@@ -22,7 +22,7 @@ func (n *busyNode) tick(offered []int) []int {
 	admitted, inProgress := make([]int, len(offered)), 0
 	for tenant, batches := range offered {
 		for range batches {
-			if n.admits(shard.TenantID(tenant), 1, time.Now(), false) {
+			if n.admits(shard.TenantID(tenant), 1, inProgress, time.Now(), false) {
 				admitted[tenant]++
 				inProgress++
 			}

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
+	"runtime"
 	"syscall"
 	"testing"
 	"time"
@@ -109,4 +110,34 @@ func testConn(t *testing.T, wrap func(*net.TCPConn) net.Conn) {
 			t.Errorf("a write got %v", err)
 		}
 	})
+}
+
+func TestAListenersBacklogAndAPeerThatHasLeftAreSeen(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux tells")
+	}
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	near, err := net.Dial("tcp", listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	for Backlog(listener) != 1 { // The kernel may finish the handshake later.
+		time.Sleep(time.Millisecond)
+	}
+	far, err := listener.AcceptTCP()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer far.Close()
+	if Backlog(listener) != 0 || PeerLeft(far, 0) {
+		t.Error("a connection that is accepted and open counts as waiting, or as left")
+	}
+	near.Close()
+	if _, err := far.Read(make([]byte, 1)); err != io.EOF || !PeerLeft(far, 0) || PeerLeft(far, time.Hour) {
+		t.Errorf("after its peer has left, a read gives %v, and PeerLeft %v", err, PeerLeft(far, 0))
+	}
 }

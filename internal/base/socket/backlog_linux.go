@@ -1,0 +1,28 @@
+package socket
+
+import (
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+func infoOf(socket syscall.Conn) (info unix.TCPInfo) {
+	if raw, err := socket.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { // A closed one has the zero info.
+			if got, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+				info = *got
+			}
+		})
+	}
+	return info
+}
+
+// Backlog returns how many connections wait for a TCP listener to accept them, or zero if that is unknown.
+func Backlog(listener syscall.Conn) int { return int(infoOf(listener).Unacked) }
+
+// PeerLeft reports whether a TCP connection's peer has closed its side, and has sent nothing for so long.
+func PeerLeft(conn syscall.Conn, silentFor time.Duration) bool {
+	info := infoOf(conn)
+	return (info.State == unix.BPF_TCP_CLOSE_WAIT || info.State == unix.BPF_TCP_CLOSE) && time.Duration(info.Last_data_recv)*time.Millisecond >= silentFor
+}
