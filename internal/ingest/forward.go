@@ -179,6 +179,7 @@ func (n *Node) forward(ctx context.Context, addr string, b *batch) (Receipt, err
 			receipt.leftOutRows = string(r.Bytes())
 		}
 		n.metrics.forwarded.Inc()
+		n.turns.noteForwarded(costOf(int64(len(b.sent.data)), b.encoding))
 		return receipt, r.Done()
 	}
 	// The call may still be reading the body, so that must not go back to its pool.

@@ -1,9 +1,9 @@
 package ingest
 
 import (
+	"cmp"
 	"maps"
 	"math"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -29,6 +29,8 @@ const (
 	queueTicks = 3
 	// Each late tick cuts it, and each other one raises it.
 	budgetCut, budgetRise = 0.93, 1.04
+	// It keeps within mostOverUsual times what the node gets done, and never falls below leastBudget.
+	mostOverUsual, leastBudget = 1.3, 32
 	// A turn has the shares of up to longestTurn ticks.
 	longestTurn = 6
 	// A batch costs one, and one more for each costBytes of its text.
@@ -66,9 +68,8 @@ type turns struct {
 type appetite struct {
 	// asked is for the present tick, and demand the mean of the last few.
 	asked, demand float64
-	// credit is its shares that it has not used. It gets nothing in while it rests.
-	credit float64
-	rests  bool
+	// credit is its shares that it has not used, and allowed what it may still get in for the present tick.
+	credit, allowed float64
 }
 
 // noteBuilt is for a block that has had to wait for nothing but processors.
@@ -84,6 +85,14 @@ func (t *turns) noteBuilt(now time.Time, sinceDue time.Duration, cost float64, i
 	}
 }
 
+// noteForwarded is for a batch that another node has answered for this one.
+func (t *turns) noteForwarded(cost float64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.advance(time.Now())
+	t.built += cost
+}
+
 // admits decides on a batch, and counts it. With onlyAsks, one that is let in is not counted.
 func (t *turns) admits(tenant shard.TenantID, cost float64, inProgress int, now time.Time, onlyAsks bool) bool {
 	if !t.watching.Load() {
@@ -97,17 +106,17 @@ func (t *turns) admits(tenant shard.TenantID, cost float64, inProgress int, now 
 	}
 	a := t.tenants[tenant]
 	if a == nil {
-		a = &appetite{credit: longestTurn * t.share}
+		a = &appetite{allowed: longestTurn * t.share}
 		t.tenants[tenant] = a
 	}
 	hasRoom := a.demand <= t.share || float64(inProgress) < max(queueTicks*t.budget, leastBatches)
-	admitted := t.budget == 0 || !a.rests && a.credit > -t.share && hasRoom
+	admitted := t.budget == 0 || a.allowed > 0 && hasRoom
 	if admitted && onlyAsks {
 		return true
 	}
 	a.asked += cost
-	if admitted {
-		a.credit -= cost
+	if admitted && t.budget > 0 {
+		a.credit, a.allowed = a.credit-cost, a.allowed-cost
 	}
 	return admitted
 }
@@ -126,13 +135,13 @@ func (t *turns) advance(now time.Time) {
 		a.demand, a.asked = a.demand+(a.asked/ticks-a.demand)/meanOver, 0
 		demands = append(demands, a.demand)
 	}
-	begins := t.adjustBudget(int(passed))
+	t.adjustBudget(int(passed))
 	if blocks := t.late + t.onTime; blocks > 0 {
 		t.lastLag, t.lag = t.lag/time.Duration(blocks), 0
 	}
 	t.ends, t.onTime, t.late, t.built = now.Add(defaultTick-sinceTick(now, defaultTick)), 0, 0, 0
 	if t.budget > 0 {
-		t.deal(demands, ticks, begins)
+		t.deal(demands, ticks)
 	}
 	watching := t.budget > 0 || t.behind > 0
 	if !watching {
@@ -144,29 +153,28 @@ func (t *turns) advance(now time.Time) {
 	t.limiting.Store(t.budget > 0)
 }
 
-// adjustBudget reports whether the budget has just begun. A tick that has built nothing says little.
-func (t *turns) adjustBudget(ticks int) (begins bool) {
+// adjustBudget follows some ticks. A tick that has built nothing says little.
+func (t *turns) adjustBudget(ticks int) {
 	blocks, wasLate := t.late+t.onTime, t.late > t.onTime
+	lateness := min(max(int(t.lag/time.Duration(max(blocks, 1))/lateBuild), 1), mostPerTick)
 	switch {
 	case t.budget > 0 && wasLate && t.lag < t.lastLag*time.Duration(blocks): // It is catching up.
 	case t.budget > 0 && wasLate:
-		t.budget *= budgetCut
+		t.budget = max(min(t.budget, mostOverUsual*t.usual)*math.Pow(budgetCut, float64(lateness)), leastBudget)
 	case t.budget > 0:
-		t.budget *= math.Pow(budgetRise, float64(ticks))
+		t.budget = max(min(t.budget*math.Pow(budgetRise, float64(ticks)), mostOverUsual*t.usual), t.budget)
 	case wasLate:
-		t.behind += min(max(int(t.lag/time.Duration(blocks)/lateBuild), 1), mostPerTick)
+		t.behind += lateness
 		if t.behind >= behindTicks {
-			t.budget, t.behind, t.ample = max(t.usual, 1), 0, 0
-			return true
+			t.budget, t.behind, t.ample = max(t.usual, leastBudget), 0, 0
 		}
 	case blocks > 0 || ticks > 1:
 		t.behind = max(t.behind-ticks, 0)
 	}
-	return false
 }
 
-// deal gives each tenant its share for the next tick.
-func (t *turns) deal(demands []float64, ticks float64, isFirst bool) {
+// deal says who may send how much for the next tick. Of those that want more than a share, the longest unserved go first.
+func (t *turns) deal(demands []float64, ticks float64) {
 	var isAmple bool
 	t.share, isAmple = evenShare(demands, t.budget)
 	t.ample += int(ticks)
@@ -175,13 +183,23 @@ func (t *turns) deal(demands []float64, ticks float64, isFirst bool) {
 	} else if t.ample >= behindTicks {
 		t.budget = 0
 	}
+	var greedy []*appetite
+	longest, left := longestTurn*t.share, t.budget
 	for _, a := range t.tenants {
-		turn := min(a.demand, longestTurn*t.share)
-		if isFirst {
-			a.credit = rand.Float64() * turn // or all would have their turns at once
+		a.credit, a.allowed = min(a.credit+ticks*t.share, 2*longest), longest
+		if a.demand > t.share {
+			greedy = append(greedy, a)
+		} else {
+			left -= a.demand
 		}
-		a.credit = min(a.credit+ticks*t.share, (longestTurn+1)*t.share)
-		a.rests = a.demand > t.share && a.credit < turn
+	}
+	longest = min(longest, left)
+	slices.SortFunc(greedy, func(a, b *appetite) int { return cmp.Compare(b.credit, a.credit) })
+	for _, a := range greedy {
+		a.allowed = 0
+		if left > 0 && a.credit > -longest {
+			a.allowed, left = longest, left-min(a.demand, longest)
+		}
 	}
 	const forgotten = 0.01
 	maps.DeleteFunc(t.tenants, func(_ shard.TenantID, a *appetite) bool { return a.demand < forgotten && a.credit > 0 })
