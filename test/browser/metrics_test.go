@@ -34,7 +34,7 @@ func (s shop) write(samples []standin.Sample) {
 func testPromQL(s shop) {
 	const hostile = `<img src=x>"$step`
 	var samples []standin.Sample
-	for i, now := 0, time.Now(); i < 60; i++ {
+	for i, now := 0, time.Now().Add(-10*time.Second); i < 60; i++ {
 		for service, v := range map[string]int{"cart": 2 + i%7, hostile: 100 - i} {
 			labels := map[string]string{"__name__": "queue", "service": service}
 			samples = append(samples, standin.Sample{Labels: labels, Millis: now.Add(time.Duration(-i) * 15 * time.Second).UnixMilli(), Value: float64(v)})
@@ -126,7 +126,7 @@ func testOwnDashboard(s shop) {
 		}
 	}
 	s.write(samples)
-	s.write([]standin.Sample{{Labels: map[string]string{"__name__": "shardlog_missing_blocks", "node": "gone"}, Millis: time.Now().UnixMilli(), Value: 3}})
+	s.write([]standin.Sample{{Labels: map[string]string{"__name__": "shardlog_missing_blocks", "node": "gone"}, Millis: time.Now().Add(-10 * time.Second).UnixMilli(), Value: 3}})
 	s.follow("view=dashboards&dashboard=shardlog")
 	s.await(`all('.panel .legend').length`, "12")
 	s.see(".panel tbody", `shardlog_missing_blocks{node="gone"}3`)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"go.opentelemetry.io/otel/attribute"
 	"go.opentelemetry.io/otel/exporters/otlp/otlpmetric/otlpmetricgrpc"
@@ -61,7 +62,7 @@ func TestMetricsFromTheSDK(t *testing.T) {
 			`sum_over_time(http_requests_total[1h])`: "[{map[http_status:500 job:cart] 3}]", `histogram_quantile(0.5, wait_seconds_bucket)`: "[{map[job:cart] 1.5}]",
 			`count({job="cart"})`: "[{map[] 6}]",
 		} {
-			answer, err := c.Client(token).PromQL(ctx, client.PromQuery{Query: query, Dataset: dataset})
+			answer, err := c.Client(token).PromQL(ctx, client.PromQuery{Query: query, Dataset: dataset, Time: time.Now()})
 			if err != nil || fmt.Sprint(answer.Samples) != want {
 				t.Errorf("%q: %s gives %+v, %v, want %s", dataset, query, answer, err, want)
 			}

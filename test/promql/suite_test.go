@@ -4,6 +4,7 @@ package promql
 
 import (
 	"context"
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
@@ -46,7 +47,7 @@ func TestPromQLSuite(t *testing.T) {
 	var run, leftOut atomic.Int64
 	t.Cleanup(func() {
 		t.Logf("%d cases were run, and %d left out", run.Load(), leftOut.Load())
-		if run.Load() < leastRun && !t.Failed() {
+		if run.Load() < leastRun && !t.Failed() && !strings.Contains(flag.Lookup("test.run").Value.String(), "/") {
 			t.Errorf("fewer than %d were run", leastRun)
 		}
 	})

@@ -13,24 +13,19 @@ import (
 )
 
 // exportMetrics saves a request's data points as samples. Those need no key, since a series has one sample for each millisecond.
-func exportMetrics(in *intake.Intake, signal Signal, r *http.Request, tenant ingest.Tenant) (*Outcome, error) {
-	held := in.Reserve(tenant)
-	defer held.Release()
-	form := formOf(r)
-	sent, encoding, err := receive(r, form, held)
-	if err != nil {
-		return nil, err
-	}
+func exportMetrics(
+	in *intake.Intake, signal Signal, r *http.Request, tenant ingest.Tenant, held *intake.Reservation, sent []byte, encoding string,
+) (*Outcome, error) {
 	var written samples.Writer
 	var notes event.Notes
 	translation := &otel.Translation{Add: written.Add}
-	err = in.Convert(r.Context(), tenant, func() error {
+	err := in.Convert(r.Context(), tenant, func() error {
 		body, err := held.Decompress(sent, encoding)
 		if err != nil || len(body.Text) == 0 {
 			return err
 		}
 		decode := translation.FromProtobuf
-		if form == jsonForm {
+		if formOf(r) == jsonForm {
 			decode = translation.FromJSON
 			body.RepairJSON()
 		}

@@ -50,15 +50,15 @@ type Outcome struct {
 
 // Export saves one request as one batch. Answer an error with WriteError.
 func Export(in *intake.Intake, signal Signal, r *http.Request, tenant ingest.Tenant, limits quota.Limits) (*Outcome, error) {
-	if signal.isMetrics {
-		return exportMetrics(in, signal, r, tenant)
-	}
 	held := in.Reserve(tenant)
 	defer held.Release()
 	form := formOf(r)
 	sent, encoding, err := receive(r, form, held)
 	if err != nil {
 		return nil, err
+	}
+	if signal.isMetrics {
+		return exportMetrics(in, signal, r, tenant, held, sent, encoding)
 	}
 	var body intake.Body
 	batch := intake.Batch{
