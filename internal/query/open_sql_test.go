@@ -76,6 +76,37 @@ func TestAnEventAsJSONMeansTheSameWhereverItFlows(t *testing.T) {
 	c.expect("SELECT body->'x', body->'p.q', body ? 'x', to_jsonb(d) ? 'u' FROM d", "[[NULL NULL false true]]")
 }
 
+func TestAnInnerQuerySeesAnOuterQuerysObject(t *testing.T) {
+	c := newCluster(t, 1, 1)
+	c.sendEvents(fields{"n": int64(1), "u.id": int64(7), "u.home.zip.code": "0150"}, fields{"n": int64(2)})
+	const rebuilt = "put together"
+	for inner, rows := range map[string]string{
+		"t.u->>'id'":                    "[[7] [NULL]]",
+		"t.u->'home'->>'zip.code'":      "[[0150] [NULL]]",
+		"t.u::jsonb - 'home'":           `[[{"id": 7}] [NULL]]`,
+		"t.u IS NULL":                   "[[false] [true]]",
+		"typeof(t.u)":                   "[[object] [NULL]]",
+		"coalesce(t.u ? 'home', false)": "[[true] [false]]",
+	} {
+		for _, shape := range []string{
+			"SELECT x FROM d t, LATERAL (SELECT $ AS x) l",
+			"SELECT x FROM d t, LATERAL (SELECT $ AS x LIMIT 1) l",
+			"SELECT x FROM d t LEFT JOIN LATERAL (SELECT $ AS x FROM d b WHERE b.n <= t.n ORDER BY b.n LIMIT 1) l ON true",
+			"SELECT x FROM d o LEFT JOIN d t ON t.n = o.n, LATERAL (SELECT $ AS x LIMIT 1) l",
+			"SELECT x FROM d t, LATERAL (SELECT (SELECT $ FROM d b WHERE b.n = t.n) AS x LIMIT 1) l",
+			"SELECT (SELECT $ FROM d b WHERE b.n = t.n) FROM d t",
+			"SELECT (SELECT (SELECT $ FROM d c WHERE c.n = b.n) FROM d b WHERE b.n = t.n) FROM d t",
+		} {
+			text := strings.ReplaceAll(shape, "$", inner) + " ORDER BY t.n"
+			for _, warning := range c.expect(text, rows).Warnings {
+				if !strings.Contains(warning, rebuilt) || !strings.Contains(inner, "::jsonb") {
+					t.Errorf("%s warns %q", text, warning)
+				}
+			}
+		}
+	}
+}
+
 func TestATimeThatWasReadBackIsNoDistanceFromItsEvents(t *testing.T) {
 	c := newCluster(t, 1, 1)
 	c.sendEvents(fields{"k": int64(1)}) // Its time is 1 ns after the epoch.

@@ -95,6 +95,7 @@ func (c clause) expr(node *pg.Node) *pg.Node {
 			})
 			return logicNode(pg.BoolExprType_AND_EXPR, tests...)
 		}
+		return c.withOuterObject(mapChildren(node, c.expr))
 	case *pg.Node_RowExpr:
 		refuse("row values are supported only in comparisons and count(DISTINCT ...)")
 	}

@@ -1,6 +1,7 @@
 package relational
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 	"strings"
@@ -270,17 +271,17 @@ func (b *binder) holdsSomeObjects(e *sql.Expr) bool {
 }
 
 // withObjectOperand has the scan send the whole object for doc->key, if the key comes from elsewhere.
-func (b *binder) withObjectOperand(node *pg.Node) *pg.Node {
+func (c clause) withObjectOperand(node *pg.Node) *pg.Node {
 	e := node.GetAExpr()
-	if !b.isField(e.Lexpr) || b.reads(e.Rexpr).empty() {
+	if !c.isField(e.Lexpr) || c.reads(e.Rexpr).empty() {
 		return node
 	}
-	return operatorNode(parse.LastName(e.Name), castNode(e.Lexpr, "jsonb"), e.Rexpr)
+	return operatorNode(parse.LastName(e.Name), c.inLateralScan(castNode(e.Lexpr, "jsonb")), e.Rexpr)
 }
 
 // withObjectArguments spells out the to_jsonb that a function such as jsonb_agg applies to a
 // field, so that a scan can do that much of a call whose other arguments it does not have.
-func (b *binder) withObjectArguments(node *pg.Node) *pg.Node {
+func (c clause) withObjectArguments(node *pg.Node) *pg.Node {
 	call := node.GetFuncCall()
 	kind, operation, _ := strings.Cut(parse.LastName(call.Funcname), "_")
 	hasKeys := operation == "build_object" || operation == "object_agg"
@@ -289,8 +290,8 @@ func (b *binder) withObjectArguments(node *pg.Node) *pg.Node {
 	}
 	args := slices.Clone(call.Args)
 	for i, arg := range args {
-		if b.isField(arg) && (!hasKeys || i%2 == 1) {
-			args[i] = functionNode("to_jsonb", arg)
+		if c.isField(arg) && (!hasKeys || i%2 == 1) {
+			args[i] = c.inLateralScan(functionNode("to_jsonb", arg))
 		}
 	}
 	changed := withoutWindow(call)
@@ -300,7 +301,7 @@ func (b *binder) withObjectArguments(node *pg.Node) *pg.Node {
 
 // inScanIfObject moves the reading of an outer query's object out of a subquery, and so to where a scan can do it.
 func (c clause) inScanIfObject(node *pg.Node) *pg.Node {
-	if !readsObject(node) {
+	if !readsObject(node) && !isTypeTest(node) {
 		return node
 	}
 	sc := c.scope
@@ -308,7 +309,7 @@ func (c clause) inScanIfObject(node *pg.Node) *pg.Node {
 		sc = sc.Parent
 	}
 	if read := c.reads(node); sc == nil || read.empty() || !read.within(setOf(c.subqueries[sc.Link].params...)) {
-		return node
+		return c.inLateralScan(node)
 	}
 	if c.contains(node, func(n *pg.Node) bool { return n.GetSubPlan() != nil }) {
 		return node
@@ -322,5 +323,55 @@ func (c clause) inScanIfObject(node *pg.Node) *pg.Node {
 		}
 		return nil
 	})
+	outside = clause{binder: c.binder, scope: sc.Parent}.inScanIfObject(outside)
 	return c.carry(outside, c.describe(node), sc, sc.Parent)
+}
+
+func isTypeTest(node *pg.Node) bool {
+	call := node.GetFuncCall()
+	return parse.LastName(call.GetFuncname()) == "typeof" && len(call.Args) == 1
+}
+
+// isOuter reports whether a variable is a parameter of a subquery, or a column of a dataset to the left of a LATERAL one.
+func (c clause) isOuter(v *variable) bool {
+	if v.table != nil {
+		return !slices.ContainsFunc(c.visible[c.scope].entries, func(e entry) bool { return e.table == v.table })
+	}
+	for sc := c.scope; sc != nil; sc = sc.Parent {
+		if sub := c.subqueries[sc.Link]; sub != nil && slices.Contains(sub.params, v) {
+			return true
+		}
+	}
+	return false
+}
+
+// inLateralScan has the dataset to the left of a LATERAL subquery read its own object, since nothing is pushed into a scan from inside one.
+// That is done for every event, whatever guards it. So a path is moved only if its field has held nothing else, and thus can't warn.
+func (c clause) inLateralScan(node *pg.Node) *pg.Node {
+	var from *table
+	mayMove := true
+	path := c.rewrite(node, func(n *pg.Node) *pg.Node {
+		v := c.variableOf(n)
+		if v == nil {
+			return nil
+		}
+		mayMove = mayMove && v.table != nil && (from == nil || from == v.table) && c.isOuter(v) &&
+			(v.def != nil || c.holdsSomeObjects(v.slot) && (isTypeTest(node) || c.holdsOnlyObjects(v.slot)))
+		from = v.table
+		return cmp.Or(v.def, n)
+	})
+	if !mayMove || from == nil || !c.isObjectPath(path) && !c.isTypeOfField(path) {
+		return node
+	}
+	return c.tableVariable(from, path).node
+}
+
+// withOuterObject lets a test for NULL see an outer query's object.
+func (c clause) withOuterObject(test *pg.Node) *pg.Node {
+	return mapChildren(test, func(arg *pg.Node) *pg.Node {
+		if v := c.variableOf(arg); v != nil && c.isOuter(v) && c.holdsSomeObjects(v.slot) {
+			return c.inScanIfObject(functionNode("typeof", arg))
+		}
+		return arg
+	})
 }

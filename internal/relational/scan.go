@@ -196,9 +196,8 @@ func (p *planner) orObject(node *pg.Node) *pg.Node {
 	return node
 }
 
-func (p *planner) isTypeOfField(node *pg.Node) bool {
-	call := node.GetFuncCall()
-	return parse.LastName(call.GetFuncname()) == "typeof" && len(call.Args) == 1 && p.isField(call.Args[0])
+func (b *binder) isTypeOfField(node *pg.Node) bool {
+	return isTypeTest(node) && b.isField(node.GetFuncCall().Args[0])
 }
 
 // pushArguments is pushSubexpressions for the arguments of the functions among the items.
