@@ -29,8 +29,8 @@ const (
 	busyRows                             = 20 << 20
 	// A wish that did not fit is not tried again for declinedFor.
 	declinedFor = 6 * time.Hour
-	// No set is added while the summaries that last take over one in bytesShare of what the blocks do, plus freeBytes.
-	bytesShare, freeBytes = 20, 256 << 20
+	// No set is added while the summaries that last take over one in bytesShare of what the blocks do, plus freeBytes for the whole dataset.
+	bytesShare, freeBytes = 20, 1 << 30
 )
 
 // A tableSet is a set with its tables, which are nil if this build can't make them.
@@ -135,7 +135,7 @@ func (k *keeper) nextSet(d *shard.Dataset, sets []tableSet, all, open wishes, no
 }
 
 func (k *keeper) hasRoomForBytes(d *shard.Dataset) bool {
-	widths, room := k.policy.Summaries.Widths, int64(freeBytes)
+	widths, room := k.policy.Summaries.Widths, int64(k.policy.Summaries.InShard(d, freeBytes, 0))
 	for _, b := range d.Blocks {
 		room += int64(b.Bytes / bytesShare)
 	}

@@ -72,9 +72,9 @@ func (p *SummaryPolicy) Lists(b *shard.Block) bool {
 	return level != 0 && !b.IsSamples() && (b.Rows >= p.ListRows || b.Bytes >= keepBytes || level.isFull() || level.IsRegrouped() && b.Rows >= keepBucketRows)
 }
 
-// inShard returns one shard's part of so many of a dataset's rows, or the least that is worth the work.
-func (p *SummaryPolicy) inShard(d *shard.Dataset, rows, least uint64) uint64 {
-	return max(rows/uint64(max(min(uint32(d.Route.To), p.Shards), 1)), least)
+// InShard returns one shard's part of so many of a dataset's rows or bytes, or the least that is worth the work.
+func (p *SummaryPolicy) InShard(d *shard.Dataset, all, least uint64) uint64 {
+	return max(all/uint64(max(min(uint32(d.Route.To), p.Shards), 1)), least)
 }
 
 // HasHad reports whether a dataset has about so many rows in some times, to judge by one shard.
@@ -83,7 +83,7 @@ func (p *SummaryPolicy) HasHad(d *shard.Dataset, rows uint64, times shard.Interv
 	for b := range d.BlocksBetween(int64(times.From), int64(times.To)-1) {
 		own += RowsIn(b, times)
 	}
-	return own >= p.inShard(d, rows, 1)
+	return own >= p.InShard(d, rows, 1)
 }
 
 // Sample returns the block to learn a dataset's tables from, or nil if the dataset is too small to have any.
@@ -108,7 +108,7 @@ func (p *SummaryPolicy) Sample(d *shard.Dataset) (sample *shard.Block) {
 			sample = b
 		}
 	}
-	if rows < p.inShard(d, p.DatasetRows, p.CellRows) && len(d.SummarySets) == 0 {
+	if rows < p.InShard(d, p.DatasetRows, p.CellRows) && len(d.SummarySets) == 0 {
 		return nil
 	}
 	return sample
@@ -293,7 +293,7 @@ func (p *summaryPlanner) deserves(c *cell) bool {
 	isCut := c.times.From < p.dataset.Expiry.Before && retention != 0 && p.Widths[c.tier] > retention/100+time.Minute
 	least := p.CellRows
 	if c.tier == len(p.Widths)-1 {
-		least = p.inShard(p.dataset, p.FinestRows, p.CellRows)
+		least = p.InShard(p.dataset, p.FinestRows, p.CellRows)
 	}
 	return max(c.rows, p.expectedRows(c)) >= least && c.times.From >= 0 && !isCut && !p.hasAged(c)
 }
@@ -401,7 +401,7 @@ func (p *summaryPlanner) planCell(c *cell) (isBusy bool) {
 	}
 
 	switch onlyOwn := len(job.Sources) == 0 || job.Sources[0].Times == c.times && len(job.Sources) == len(c.own); {
-	case rest.rows > p.JobRows || onlyOwn && !isQuiet && rest.rows >= p.inShard(p.dataset, p.PieceRows, uint64(p.ListRows)) && len(c.own) < maxPieces:
+	case rest.rows > p.JobRows || onlyOwn && !isQuiet && rest.rows >= p.InShard(p.dataset, p.PieceRows, uint64(p.ListRows)) && len(c.own) < maxPieces:
 		// A piece has blocks that no other summary of the cell lists, and takes the place only of spent ones.
 		job.Sources, job.Blocks = nil, p.firstJobOf(rest.blocks, c)
 		if !isSpent {
