@@ -148,8 +148,8 @@ func (r *run) ask(ctx context.Context, sql string, usesKept bool) (rows []byte, 
 	return answer.Rows, nil
 }
 
-// open asks for all of a dashboard's panels at once.
-func (r *run) open(ctx context.Context, panels []string, length, bucket string) ([]showing, error) {
+// explain gives a dashboard's panels their variables, and finds out which are served. That wishes for no table.
+func (r *run) explain(ctx context.Context, panels []string, length, bucket string) ([]showing, error) {
 	times := strings.NewReplacer("$time", "time > now() - interval '"+length+"'", "$bucket", "date_bin('"+bucket+"', time, '2000-01-01')")
 	variables, shown := r.variables(r.rng), make([]showing, len(panels))
 	for i, panel := range panels {
@@ -159,6 +159,15 @@ func (r *run) open(ctx context.Context, panels []string, length, bucket string) 
 			return nil, err
 		}
 		shown[i].served = bytes.Contains(plan, []byte("Summaries: used"))
+	}
+	return shown, nil
+}
+
+// open asks for all of a dashboard's panels at once.
+func (r *run) open(ctx context.Context, panels []string, length, bucket string) ([]showing, error) {
+	shown, err := r.explain(ctx, panels, length, bucket)
+	if err != nil {
+		return nil, err
 	}
 	var all errgroup.Group
 	for i := range shown {
@@ -187,6 +196,13 @@ func (r *run) compare(ctx context.Context, sql string) error {
 }
 
 func (r *run) round(ctx context.Context, round int) error {
+	if round == 0 {
+		unasked, err := r.explain(ctx, slices.Concat(r.dashboards...), "7 days", "1 hour")
+		if err != nil {
+			return err
+		}
+		fmt.Printf("before any query, tables serve %d of %d panels over the week\n", len(slices.DeleteFunc(slices.Clone(unasked), func(s showing) bool { return !s.served })), len(unasked))
+	}
 	var all []showing
 	for _, w := range windows {
 		var shown []showing
