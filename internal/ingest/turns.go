@@ -29,7 +29,7 @@ const (
 	queueTicks = 3
 	// Each late tick cuts it, and each other one raises it.
 	budgetCut, budgetRise = 0.93, 1.04
-	// It keeps within mostOverUsual times what the node gets done, and never falls below leastBudget.
+	// Past mostOverUsual times what the node gets done it rises slowly, and a cut starts from there. It never falls below leastBudget.
 	mostOverUsual, leastBudget = 1.3, 32
 	// A turn has the shares of up to longestTurn ticks.
 	longestTurn = 6
@@ -129,7 +129,7 @@ func (t *turns) advance(now time.Time) {
 	const meanOver = 4
 	passed := 1 + min(now.Sub(t.ends)/defaultTick, behindTicks) // A starved node may notice several at once.
 	ticks := float64(passed)
-	t.usual += (t.built/ticks - t.usual) / meanOver
+	t.usual += (t.built/ticks - t.usual) / (2 * meanOver)
 	demands := make([]float64, 0, len(t.tenants))
 	for _, a := range t.tenants {
 		a.demand, a.asked = a.demand+(a.asked/ticks-a.demand)/meanOver, 0
@@ -162,7 +162,11 @@ func (t *turns) adjustBudget(ticks int) {
 	case t.budget > 0 && wasLate:
 		t.budget = max(min(t.budget, mostOverUsual*t.usual)*math.Pow(budgetCut, float64(lateness)), leastBudget)
 	case t.budget > 0:
-		t.budget = max(min(t.budget*math.Pow(budgetRise, float64(ticks)), mostOverUsual*t.usual), t.budget)
+		rises := float64(ticks)
+		if t.budget > mostOverUsual*t.usual {
+			rises /= 4
+		}
+		t.budget *= math.Pow(budgetRise, rises)
 	case wasLate:
 		t.behind += lateness
 		if t.behind >= behindTicks {
