@@ -84,12 +84,13 @@ func (j *batcher) depart(d *departure) {
 		if g.hold == untilTick {
 			g.stream.tick(now, &j.crowd)
 		}
+		if g.partition.open != g { // It has left, and its leader reads it without the lock.
+			continue
+		}
 		g.ticks++
-		switch p := g.partition; {
-		case p.open != g:
-		case g.hold != noHold && p.saving >= busySaves && g.ticks < maxTicks:
+		if g.hold != noHold && g.partition.saving >= busySaves && g.ticks < maxTicks {
 			j.board(g, untilTick, later(now, d.at.Add(j.tick/shortTicks/2)))
-		default:
+		} else {
 			leaving = append(leaving, g)
 		}
 	}
