@@ -299,7 +299,7 @@ func testKeptStepsChangeNoAnswer(t *testing.T, c *harness.Cluster, me caller) {
 	me.call("PUT", "/v1/datasets/metrics", `{"partitions": 2}`).ok()
 	exprs := []string{
 		"m", "sum(increase(m[25s]))", "m offset 15s", "m offset -15s", "m - on (pod) other", "max_over_time(sum(m)[30s:7s])", "absent(m{pod='1'})",
-		"m @ end()", "m * 0 + start()", `sum_over_time({pod="2",__name__=~"o.*"}[range()])`,
+		"m @ end()", "m * 0 + start()", "m * step()", `sum_over_time({pod="2",__name__=~"o.*"}[range()])`,
 	}
 	for now := int64(60); now < 260; now += 1 + r.Int64N(12) {
 		var series []prompb.TimeSeries

@@ -76,7 +76,7 @@ func selectorsOf(expr parser.Expr) (selectors []series.Selector) {
 		case *parser.SubqueryExpr:
 			isPlain = isPlain && n.Timestamp == nil && n.StartOrEnd == 0 && n.OriginalOffsetExpr == nil && n.RangeExpr == nil && n.StepExpr == nil
 		case *parser.Call:
-			isPlain = isPlain && !slices.Contains([]string{"start", "end", "range", "info"}, n.Func.Name)
+			isPlain = isPlain && !slices.Contains([]string{"start", "end", "range", "step", "info"}, n.Func.Name)
 		}
 		return nil
 	})
@@ -89,7 +89,8 @@ func selectorsOf(expr parser.Expr) (selectors []series.Selector) {
 // runSteps is run for a range query.
 func (e *Engine) runSteps(s *snapshot, tenant query.Tenant, req Request, use func(outcome) error) error {
 	expr, err := language.ParseExpr(req.Expr)
-	if err != nil || req.NoCache || req.Step%time.Millisecond != 0 {
+	// The engine takes a range of one step for an instant, so none is kept, and none is evaluated as a part.
+	if err != nil || req.NoCache || req.Step%time.Millisecond != 0 || req.End.Sub(req.Time) < req.Step {
 		return e.run(s, req, use)
 	}
 	selectors := selectorsOf(expr)
@@ -106,9 +107,9 @@ func (e *Engine) runSteps(s *snapshot, tenant query.Tenant, req Request, use fun
 	cache, from := e.steps.current(), first
 	old, _ := cache.Get(key)
 	if old != nil && !old.notesVary {
-		// A step reads up to ahead of its own time. The last is always evaluated, for its warnings.
+		// A step reads up to ahead of its own time. The last two are always evaluated, for their warnings.
 		ahead := greatest - last
-		if end := min(max(next.basis.SameBefore(old.basis), least)-ahead, old.last+1, last); end > first {
+		if end := min(max(next.basis.SameBefore(old.basis), least)-ahead, old.last+1, last-step); end > first {
 			from = first + (end-first+step-1)/step*step
 		}
 	}
