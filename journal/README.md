@@ -209,3 +209,4 @@ These are one story, oldest first.
 | [The check of coded blobs](runs/check-of-coded-blobs.md) | An independent check of erasure coding, deletes in views, names, 300 processes and all planted bugs |
 | [Reference runs after ab18a17](runs/reference-after-ab18a17.md) | `steady`, `rules`, `whale` and `varied`, beside ab18a17 |
 | [Three zones on real machines](runs/zones-on-real-machines.md) | 5.6M events/s on 72 cores, a lost zone and a rolling upgrade |
+| [A review of summaries, receipts and ticks](runs/review-of-summaries-receipts-and-ticks.md) | An independent reading of those, of tombstones and samples, and of the changed tests |
