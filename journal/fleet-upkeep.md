@@ -4,6 +4,20 @@ What the log, the blob nodes and the workers spend on many small tenants. [Recei
 
 All runs were on up to nine cores of a 32-core virtual machine that others kept at a load of 40 to 280, and were made once. **So counts are firm, and times are not:** the same load's CPU differed by half between two runs.
 
+## Results
+
+| Run | Goal | Result |
+| --- | --- | --- |
+| Half of `fleet`, idle | Set up in 2 minutes | 45 s |
+| | Under 4 cores for the whole | **Missed:** 2.9 for the half, of which query nodes 1.2 and log nodes 0.6 |
+| | Under 2,000 log questions a second for the whole | About 1,750, by arithmetic. Just after the set-up, the half alone asked 1,770 |
+| | No election after the first | **Missed:** 6,400 once it served. A run of 20 processes had none |
+| An eighth of `fleet`, 7,000 batches a second | 300 µs a batch | **Missed:** 467, and 595 on a fuller machine. A sample of the first had blob nodes at 84, log nodes at 78, compactors at 37 and retention at 20 |
+
+The whole `fleet` and `steady` were not run for this page.
+
+**The later elections are handovers.** On starved cores the log nodes are slow in turn, while they make their logs and while the tenants are set up. Each hands its logs over, and takes them back after 30 s. Excusing a node for 5 s after each recovery in its first minute did not stop that, and was dropped. A node that has handed over also lowers the median that the others are judged by, so leaving it out of the median is the next thing to try.
+
 ## A log node under overload
 
 On 64 hosts, the log node's one lock was the first thing to fill, and heartbeats and the control log's calls waited behind every client's frame.
