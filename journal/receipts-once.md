@@ -43,7 +43,7 @@ A filed receipt takes about 41 bytes, in place of 68.
 
 **When to checkpoint.** A shard was busy after 64 records, so nearly all of `fleet`'s had a round every 12 s, with about a dozen records of its own. It is now busy once its records are four times the size of its checkpoint. A shard that has removed a MiB of blocks hurries as before. The price is that a shard of small blocks keeps its log and its garbage for 90 s, in place of 35.
 
-**Result.** In an eighth of `fleet`, checkpoints and their files took 0.15, 0.21 and 0.76 MB/s in three samples of 10 to 20 s, beside 4.0 MB/s of fresh blocks. The last caught a wave of first rounds. Those were in the first two minutes. **No run of 15 minutes was made,** but a checkpoint no longer grows with the keys, apart from about 100 bytes for each file.
+**Result.** A thirty-second of `fleet` (1,770 batches a second, 512 shards) ran once for 16 minutes. In each minute, checkpoints and their files took 83 to 149 KB/s, which is 8 to 16% of the fresh blocks' bytes, and 12% in the last. The goal was under a fifth. No answer was wrong. On its three crowded cores, 0.13% of the batches got 429, and the cluster's memory grew by half, of which keys explain only a part.
 
 ## Wrong guesses
 
