@@ -98,7 +98,8 @@ These are one story, oldest first.
 | [Ordinary inputs](ordinary-inputs.md) | Read what has one meaning, and name what has two. One reader of times, and CSV types by column. | Stands. |
 | [Parsing events](event-parser.md) | One scanner of our own, tested against a library. Lines are read by windows, key by key. A cache of whole members lost. | Stands. |
 | [Direct decoders](direct-decoders.md) | Shippers' requests go to ingest as they were sent, and become lines only to be sifted. Our own inflater. | Stands. |
-| [Joining batches](joining-batches.md) | Hold batches only if their senders are on timers, and forward them to one node. | Stands. |
+| [Joining batches](joining-batches.md) | Hold batches only if their senders are on timers, and forward them to one node. | Its probe is replaced by the next. |
+| [One tick](one-tick.md) | Small batches leave together on a tick, load never changes a route, and an overloaded node has its tenants take turns. | Stands. |
 | [The write path's cost](write-path-cost.md) | Share wake-ups and fsyncs, merge an event only once, and keep no idle processors. | Stands. |
 | [Waking less](wake-ups.md) | BLAKE3, raw socket calls, coalesced reads, a thrifty read index, and hints that lead senders to the gatherer. | Stands. |
 | [Between hosts](between-hosts.md) | Bytes are near their floor, so send fewer packets: a slower beat, and upkeep that waits for it. | Stands. |

@@ -18,6 +18,7 @@ import (
 // Shedder is an ingest node's admission.
 type Shedder interface {
 	IsShedding() bool
+	RefusalGap() time.Duration
 	Shed(id shard.DatasetID, key string) (retryAfter time.Duration, hint *affinity.Hint, refused bool)
 }
 
@@ -37,6 +38,8 @@ func (s *server) newDoor() *door {
 }
 
 func (d *door) IsShedding() bool { return d.Shedder.IsShedding() }
+
+func (d *door) RefusalGap() time.Duration { return d.Shedder.RefusalGap() }
 
 func (d *door) Refuse(h *fasthttp.RequestHeader) (httpserver.Refusal, bool) {
 	rest, isDataset := bytes.CutPrefix(h.RequestURI(), []byte("/v1/datasets/"))

@@ -170,6 +170,12 @@ func (c *connection) setIdle(idle bool) {
 // room is how many more strangers may connect.
 func (cs *connections) room() int { return min(cs.capacity-len(cs.open), cs.limit-cs.anonymous.Len()) }
 
+func (cs *connections) isFull() bool {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	return cs.room() <= 0
+}
+
 func (cs *connections) awaitCapacity() {
 	for began := time.Now(); cs.room() <= 0 && cs.allInUse() && time.Since(began) < capacityWait; {
 		cs.mu.Unlock()

@@ -19,11 +19,17 @@ import (
 // still gets done. While a node sheds load, it therefore looks at each request before net/http does, and answers
 // those that it refuses on the spot. That takes a small HTTP/1.1 request that has come in one piece, on a connection
 // that has been served before. Any other goes on to the handler untouched, and may be refused there.
+//
+// Senders that never slow down can still fill a node with refusals, and with the connections that they open meanwhile.
+// So once refusals come faster than the door allows, it paces both, and leaves the rest waiting in their sockets.
+// Probes of health then wait too, which is why that does not begin sooner: see journal/one-tick.md.
 
 // A Door says which requests to refuse for the node's load. It is safe for concurrent use.
 type Door interface {
 	// IsShedding is asked before each request, and must be cheap. Refuse is called only while it holds.
 	IsShedding() bool
+	// RefusalGap is the least time between refusals, or zero.
+	RefusalGap() time.Duration
 	// Refuse returns false for a request that the handler should get. It must not keep the header.
 	Refuse(*fasthttp.RequestHeader) (Refusal, bool)
 }
@@ -38,13 +44,75 @@ type Refusal struct {
 
 // SetDoor is for a server from New that has yet to serve.
 func SetDoor(server *http.Server, door Door) {
-	next := server.ConnContext
+	if door == nil {
+		return
+	}
+	next, kept := server.ConnContext, &keptDoor{Door: door}
 	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
 		if c, ok := conn.(*headerConn); ok {
-			c.door = door
+			c.door = kept
 		}
 		return next(ctx, conn)
 	}
+}
+
+// closeGaps is about how many refusals take as long as closing a connection, and accepting its sender's next, twice over.
+const closeGaps = 50
+
+// keptDoor paces a Door.
+type keptDoor struct {
+	Door
+	mu sync.Mutex
+	// refusalDue is when the last refusal leaves, and closeDue when the next connection may be closed to make room.
+	refusalDue, closeDue time.Time
+}
+
+// awaitTurn holds a refusal back. Its wait is bounded by the number of connections, and by longestWait.
+func (d *keptDoor) awaitTurn() {
+	const burst, longestWait = 250 * time.Millisecond, 2 * time.Second
+	gap := d.RefusalGap()
+	if gap == 0 {
+		return
+	}
+	now := time.Now()
+	d.mu.Lock()
+	wait := min(max(d.refusalDue.Sub(now), -burst)+gap, longestWait)
+	d.refusalDue = now.Add(wait)
+	d.mu.Unlock()
+	if wait > 0 {
+		time.Sleep(now.Add(wait + coalesceFor).Truncate(coalesceFor).Sub(now))
+	}
+}
+
+// newcomerGap is zero unless refusals are being held back.
+func (d *keptDoor) newcomerGap() time.Duration {
+	gap := d.RefusalGap()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if time.Now().After(d.refusalDue) {
+		return 0
+	}
+	return min(closeGaps*gap, capacityWait)
+}
+
+// mayClose reports whether a reply may close its connection, to make room for a newcomer. It is true of a nil door.
+func (d *keptDoor) mayClose() bool {
+	if d == nil {
+		return true
+	}
+	gap, now := d.newcomerGap(), time.Now()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if now.Before(d.closeDue) {
+		return false
+	}
+	d.closeDue = now.Add(gap)
+	return true
+}
+
+// paceNewcomers is called before a connection is evicted for one, while the server accepts no more.
+func (d *keptDoor) paceNewcomers() {
+	time.Sleep(d.newcomerGap())
 }
 
 // bufferBytes is how much net/http asks for when it has nothing left of its last read.
@@ -120,6 +188,7 @@ func (c *headerConn) refuse(request []byte) (refused bool, err error) {
 		return false, nil
 	}
 	c.server.noteUse(c)
+	c.door.awaitTurn()
 	_ = c.SetWriteDeadline(time.Now().Add(timeout)) // If it is closed, the write says so.
 	_, err = c.Conn.Write(reply)
 	_ = c.SetWriteDeadline(time.Time{})

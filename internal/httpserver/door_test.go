@@ -8,8 +8,10 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/valyala/fasthttp"
 
@@ -21,6 +23,8 @@ import (
 type shutDoor struct{}
 
 func (shutDoor) IsShedding() bool { return true }
+
+func (shutDoor) RefusalGap() time.Duration { return 0 }
 
 func (shutDoor) Refuse(h *fasthttp.RequestHeader) (Refusal, bool) {
 	return Refusal{JSON: []byte("{}"), RetrySeconds: 7, Hint: &affinity.Hint{To: "a", From: "b", Parts: 1}}, string(h.RequestURI()) == "/refused"
@@ -95,4 +99,33 @@ func TestTheDoorTakesOnlyWholeRequestsAndKeepsRepliesInOrder(t *testing.T) {
 			}
 		})
 	}
+}
+
+// busyDoor allows a refusal each millisecond.
+type busyDoor struct{ shutDoor }
+
+func (busyDoor) RefusalGap() time.Duration { return time.Millisecond }
+
+func TestNewcomersWaitOnlyWhileRefusalsDo(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		d, began := &keptDoor{Door: busyDoor{}}, time.Now()
+		for range 100 {
+			d.awaitTurn()
+		}
+		if d.newcomerGap() != 0 || time.Since(began) != 0 {
+			t.Error("a burst of refusals was paced")
+		}
+		var refusals sync.WaitGroup
+		for range 1150 {
+			refusals.Go(d.awaitTurn)
+		}
+		synctest.Wait()
+		if d.newcomerGap() == 0 || !d.mayClose() || d.mayClose() {
+			t.Error("newcomers are not paced while refusals wait")
+		}
+		refusals.Wait()
+		if took := time.Since(began); took < time.Second || took > time.Second+coalesceFor {
+			t.Errorf("the refusals took %v", took)
+		}
+	})
 }

@@ -67,7 +67,7 @@ type headerConn struct {
 	// midReply is set while an orderly close would pass for the end of a reply: see http10.go.
 	midReply atomic.Bool
 	// door may be nil. betweenRequests is set from the end of a request over HTTP/1 to the start of the next: see door.go.
-	door            Door
+	door            *keptDoor
 	betweenRequests atomic.Bool
 
 	mu     sync.Mutex

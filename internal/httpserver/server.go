@@ -68,7 +68,9 @@ func newHTTPServer(h http.Handler, open *connections, log *slog.Logger) *http.Se
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			conn := r.Context().Value(connKey{}).(net.Conn)
 			x := &exchange{ResponseWriter: w, control: http.NewResponseController(w), multiplexed: r.ProtoMajor > 1, began: time.Now(), held: heldFor(r)}
+			var door *keptDoor
 			if conn, ok := conn.(*headerConn); ok {
+				door = conn.door
 				conn.betweenRequests.Store(false) // It may have been read along with the last request.
 			}
 			var coalesce *coalescing
@@ -97,7 +99,7 @@ func newHTTPServer(h http.Handler, open *connections, log *slog.Logger) *http.Se
 			// This is also a copy, since net/http needs its own request's Body as it was.
 			r = r.WithContext(context.WithValue(ingest.WithSender(clock.WithArrival(r.Context(), arrival), x), exchangeKey{}, x))
 			// A load balancer's next probe would wait behind every newcomer, and it would then take the node for dead.
-			if r.ProtoMajor == 1 && (r.URL.Path != "/readyz" && open.crowded() || connectionsAgeIsInDoubt(r)) {
+			if r.ProtoMajor == 1 && (r.URL.Path != "/readyz" && open.crowded() && door.mayClose() || connectionsAgeIsInDoubt(r)) {
 				w.Header().Set("Connection", "close")
 			}
 			if r.ContentLength != 0 {
@@ -120,6 +122,9 @@ func newHTTPServer(h http.Handler, open *connections, log *slog.Logger) *http.Se
 		ConnState: func(conn net.Conn, state http.ConnState) {
 			if counted, ok := conn.(*headerConn); ok {
 				counted.noteState(open, state)
+				if state == http.StateNew && counted.door != nil && open.isFull() {
+					counted.door.paceNewcomers()
+				}
 			}
 			open.track(conn, state)
 		},

@@ -178,3 +178,7 @@ func (n *Node) Shed(id shard.DatasetID, key string) (retryAfter time.Duration, h
 	n.metrics.atDoor.Inc()
 	return n.overload.turnAway(id.Tenant, now), n.hintFor(id, key), true
 }
+
+// RefusalGap returns the least time between refusals that leaves the node its time for batches. It is zero if the node has
+// time to spare. So it is if only a few tenants want too much, since their queue must not keep the others from connecting.
+func (n *Node) RefusalGap() time.Duration { return n.turns.refusalGap() }

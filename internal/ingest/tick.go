@@ -8,7 +8,7 @@ import (
 
 // Waking a blob or log node and its disk costs far more than a small block does. So the groups that wait all
 // leave at once, in one call to each blob node and then one frame to each log node. Ticks follow the wall
-// clock, so that all ingest nodes share those wake-ups and fsyncs too.
+// clock, so that all ingest nodes share those wake-ups and fsyncs too. See journal/one-tick.md.
 
 const (
 	// defaultTick leaves half of the 500 ms that an acknowledgement may take for the work.

@@ -35,6 +35,8 @@ const (
 	longestTurn = 6
 	// A batch costs one, and one more for each costBytes of its text.
 	costBytes = 64 << 10
+	// refusalsPerBatch of the cheapest kind take about a quarter as long as a small batch does on all nodes.
+	refusalsPerBatch = 2.5
 )
 
 // costOf is for a body of that length, or of an unknown one if that is not above zero.
@@ -61,7 +63,9 @@ type turns struct {
 	// behind counts late ticks before there is a budget, and ample those in a row for which it was enough.
 	behind, ample int
 	budget, share float64
-	tenants       map[shard.TenantID]*appetite
+	// isGeneral is set if most tenants, and more than one, want more than the share.
+	isGeneral bool
+	tenants   map[shard.TenantID]*appetite
 }
 
 // appetite is one tenant's.
@@ -197,7 +201,7 @@ func (t *turns) deal(demands []float64, ticks float64) {
 			left -= a.demand
 		}
 	}
-	longest = min(longest, left)
+	longest, t.isGeneral = min(longest, left), len(greedy) > max(len(t.tenants)/2, 1)
 	slices.SortFunc(greedy, func(a, b *appetite) int { return cmp.Compare(b.credit, a.credit) })
 	for _, a := range greedy {
 		a.allowed = 0
@@ -207,6 +211,20 @@ func (t *turns) deal(demands []float64, ticks float64) {
 	}
 	const forgotten = 0.01
 	maps.DeleteFunc(t.tenants, func(_ shard.TenantID, a *appetite) bool { return a.demand < forgotten && a.credit > 0 })
+}
+
+// refusalGap is as in Node.
+func (t *turns) refusalGap() time.Duration {
+	if !t.limiting.Load() {
+		return 0
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.advance(time.Now())
+	if t.budget == 0 || !t.isGeneral {
+		return 0
+	}
+	return time.Duration(float64(defaultTick) / (refusalsPerBatch * max(t.budget, leastBatches)))
 }
 
 // evenShare returns the most that any one may have, if some demands are to fit a budget, and whether they all do.

@@ -72,7 +72,7 @@ func TestAnOverloadedNodeKeepsItsRateAndSharesIt(t *testing.T) {
 			offered[0], offered[1] = 1, 100*usual
 			n.run(offered, 120)
 			means, sum := n.run(offered, 120)
-			if sum < tenants*usual || n.backlog > 2*defaultTick {
+			if sum < tenants*usual || n.backlog > 2*defaultTick || n.refusalGap() == 0 {
 				t.Errorf("at %d times its load the node takes %.0f batches a tick, and is %v behind", times, sum, n.backlog)
 			}
 			if means[0] < 0.999 || means[1] > 1.5*means[2] {
@@ -91,8 +91,8 @@ func TestOneTenantsFloodCostsOthersNothing(t *testing.T) {
 		var n busyNode
 		offered := each(20, 3)
 		offered[0] = 3000
-		if means, _ := n.run(offered, 100); means[1] < 2.999 || !n.limiting.Load() {
-			t.Errorf("%.2f got in", means[:2])
+		if means, _ := n.run(offered, 100); means[1] < 2.999 || !n.limiting.Load() || n.refusalGap() != 0 {
+			t.Errorf("%.2f got in, and refusals are %v apart", means[:2], n.refusalGap())
 		}
 	})
 }
