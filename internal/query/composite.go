@@ -157,7 +157,7 @@ func (n *Node) withComposite(ctx context.Context, tenant Tenant, req Request, st
 		isRedefined := func(name string) bool {
 			return n.refusedAsRedefined(ctx, tenant, name, assumed[name], err, readTimeout)
 		}
-		if !errors.Is(err, errShardMoved) && !slices.ContainsFunc(statement.TableNames, isRedefined) {
+		if !errors.Is(err, errShardMoved) && !errors.Is(err, errRedefined) && !slices.ContainsFunc(statement.TableNames, isRedefined) {
 			return err
 		}
 		n.metrics.restarts.Inc()

@@ -15,6 +15,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
+	"github.com/lanternwatch/shardlog/internal/dataset"
 	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/relational"
 	"github.com/lanternwatch/shardlog/internal/shard"
@@ -104,6 +105,36 @@ func TestAStatementStartsAgainIfItsHolderDies(t *testing.T) {
 		if at := a.Positions[s]; lastSaved[s] == 0 || at < lastSaved[s] || at > later {
 			t.Errorf("shard %d was read at %d, want from its last batch at %d to %d", s, at, lastSaved[s], later)
 		}
+	}
+}
+
+func TestAStatementsScansKeepItsDefinitions(t *testing.T) {
+	c := newCluster(t, 1, 8)
+	c.spread()
+	c.configure(dataset.Change{Derived: map[string]string{"w": "v"}})
+	node := c.nodes[0]
+	hearOfDefinitions := func() *definitions {
+		reply, err := node.describe(t.Context(), tenant, "d", time.Minute)
+		c.must(err)
+		return node.noteDefinitions(shard.DatasetID{Tenant: tenant.ID, Name: "d"}, reply.Home.Definitions)
+	}
+	hearOfDefinitions()
+	// While the first scan reads, the node hears of newer definitions, as it would from another query.
+	var once sync.Once
+	var newer *definitions
+	c.blobs.SetHook(func(ctx context.Context, op blobtest.Op, _ string) error {
+		if op == blobtest.Get {
+			once.Do(func() {
+				c.configure(dataset.Change{Derived: map[string]string{"w": "v * 2"}})
+				newer = hearOfDefinitions()
+			})
+		}
+		return ctx.Err()
+	})
+	c.expect("SELECT (SELECT max(w) FROM d), (SELECT max(w + 1) FROM d)", "[[9 10]]")
+	// A scan that was planned by the newer ones would be wasted, and would put the older ones back for all queries.
+	if known := node.definitionsOf(tenant, "d"); known != newer || c.restarts() != 0 {
+		t.Errorf("after %v restarts the node knows %v, want %v", c.restarts(), known.stored, newer.stored)
 	}
 }
 

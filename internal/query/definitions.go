@@ -47,6 +47,14 @@ func (n *Node) definitionsOf(tenant Tenant, dataset string) *definitions {
 	return d
 }
 
+// definitionsFor returns those that a request is to be planned by. A composite statement's scans all take the statement's.
+func (n *Node) definitionsFor(tenant Tenant, req *Request, dataset string) *definitions {
+	if req.within != nil {
+		return req.within.definitions[dataset]
+	}
+	return n.definitionsOf(tenant, dataset)
+}
+
 // noteDefinitions remembers those that a dataset's home shard has reported, and returns them.
 func (n *Node) noteDefinitions(id shard.DatasetID, stored shard.Definitions) *definitions {
 	d, _ := n.definitions.Get(id)
@@ -134,7 +142,8 @@ func (n *Node) query(ctx context.Context, tenant Tenant, req Request, readTimeou
 			continue
 		}
 		tries++
-		if !errors.Is(err, errRedefined) && (req.within != nil || !n.refusedAsRedefined(ctx, tenant, dataset, req.definitions, err, readTimeout)) {
+		// Other definitions start the whole of a composite statement again.
+		if req.within != nil || !errors.Is(err, errRedefined) && !n.refusedAsRedefined(ctx, tenant, dataset, req.definitions, err, readTimeout) {
 			return nil, err
 		}
 	}

@@ -80,7 +80,7 @@ func (n *Node) queryAsDefined(ctx context.Context, tenant Tenant, req *Request, 
 		return nil, "", err
 	}
 	if plan != nil {
-		dataset, req.definitions = plan.Dataset, n.definitionsOf(tenant, plan.Dataset)
+		dataset, req.definitions = plan.Dataset, n.definitionsFor(tenant, req, plan.Dataset)
 	}
 	if plan != nil && !req.definitions.affect(req, plan) {
 		answer, err = n.runPlan(ctx, tenant, *req, plan, nil, readTimeout)
@@ -101,7 +101,7 @@ func (n *Node) queryAsDefined(ctx context.Context, tenant Tenant, req *Request, 
 			answer, err = n.compose(ctx, tenant, *req, statement, readTimeout)
 			return answer, "", err
 		}
-		dataset, req.definitions = statement.Dataset, n.definitionsOf(tenant, statement.Dataset)
+		dataset, req.definitions = statement.Dataset, n.definitionsFor(tenant, req, statement.Dataset)
 		answer, err = n.resolveAndRun(ctx, tenant, *req, statement, readTimeout)
 	}
 	if err == nil {
