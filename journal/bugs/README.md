@@ -46,7 +46,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [U4](u4-arrays-told-as-text.md) | `array_append(ARRAY[n], '7')` was described as `text[]` | wrong answer | fixed |
 | [U5](u5-a-resolve-was-given-up.md) | PagerDuty's resolves were given up after a day | wrong answer | fixed |
 | [CI14](ci14-two-chance-failures.md) | Two tests failed by chance under the race detector | test | fixed |
-| [CI15](ci15-a-crowded-lane.md) | Two queries ran past their timeout in the lane of clusters under the race detector | test | fixed |
+| [CI15](ci15-a-crowded-lane.md) | Two queries ran past their timeout in the lane of clusters under the race detector | slow path | fixed |
 | [HLF4](hlf4-a-stall-after-a-join.md) | Writes stalled for two seconds after a join | hang | open |
 
 ## Worked on since d33a325

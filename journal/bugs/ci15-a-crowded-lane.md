@@ -1,25 +1,31 @@
 # CI15: Two queries ran past their timeout in a crowded lane
 
 - Status: fixed
-- Kind: test
-- Test: `TestDeletesAreExactForLongValuesAndObjects` and `TestAnswersGoByOneRecentDefinitionWhileNodesFail` in test/contract, and `TestALongTextMeetsTheDFAInStretches`
+- Kind: slow path
+- Test: `TestALongTextMeetsTheDFAInStretches`, `TestAStatementsScansKeepItsDefinitions`, and the lane `race-starved`
 
-Both failed in CI on 8f6d98be, in the lane `race-cluster`, with a query's timeout of 30 s. Neither test was changed.
+`TestDeletesAreExactForLongValuesAndObjects` and `TestAnswersGoByOneRecentDefinitionWhileNodesFail` failed in CI on 8f6d98be, in the lane `race-cluster`, with a query's timeout of 30 s. Neither test was changed.
 
 **A pattern over a long value missed the DFA.** A value so long that its match must be able to stop halfway went to Go's regexp, one metered character at a time. The DFA now reads it in stretches, and the meter is charged as before.
 Under `-race` on six cores the first test took 9.5 s, and now takes 2.2 to 2.4.
 
-**The lane ran up to 27 clusters under the race detector on 9 cores.** The second test takes 29 s alone, and took 255 s there. I first suspected a livelock, since a statement starts again when the definitions change. It was not seen:
+**A composite statement's scans each went by the definitions that the node knew at that moment.** After a change, the first scan ran by the old ones, ran again by the new, and only then started the statement again.
+A change during the statement was worse: each later scan ran by the newer definitions, met the held snapshot's older ones, put those back for every query of the node, and ran again. The scans now all take the statement's definitions, and a difference starts it again at once.
+
+The second test takes 29 s alone, and took 255 s in the lane, which ran up to 27 clusters under the race detector on 9 cores. Before the fix:
 
 | Cores for each copy of the test | Copies | Slowest query |
 | --- | --- | --- |
 | 0.5 | 2 | 5.2 s |
-| 0.4, stopped after two minutes | 5 | 8.7 s, for 378,000 rows |
+| 0.4, stopped after two minutes | 5 | 8.7 s |
+| 0.33, and far less for three minutes, when another cluster shared the core | 3 | Two copies timed out, in the composite statement as in CI |
 
-Waits grew with the rows and with the crowding, and no query stood still. The lane gave a cluster 0.33 cores on average, and less beside a flood, and the failed query had 690,000 rows to read. So crowding is the likely cause, though a timeout was not reproduced.
-The first query after a change of definitions took about three times as long as the next ones, which was not traced.
+The wasted scans are shown by the new test. That they caused the timeouts is likely, and not proved: the last row's starvation can't be repeated exactly.
 
-The lane now runs 21 clusters on 13 cores. No limit, load or seed changed.
+## The lane
+
+After the first two rows I blamed the crowding alone, and gave the lane 21 clusters on 13 cores. Another model found that this made the failed test easier, with no cause shown. It was right, and the third row led to the cause.
+So the lane `race-starved` now runs that test on the share that it had, a third of a core, three times over. The other tests keep the roomier lane, since a share that depends on which tests happen to meet fails them by chance.
 
 ## The order of the lanes
 

@@ -34,6 +34,8 @@ var lanes = []lane{
 		about: "the packages under test/, with the race detector"},
 	{name: "sim", cores: 4, steps: simulate,
 		about: "the log's simulator on more seeds, and its planted bugs"},
+	{name: "race-starved", cores: 1, steps: raceStarved, needs: []program{shardlogRace, contractRace},
+		about: "a test of failing nodes, with the race detector, on a third of a core"},
 	{name: "lint", cores: 2, steps: lint, needs: []program{staticcheck},
 		about: "gofmt, vet, staticcheck, shellcheck, and the page's types, format and built files"},
 	{name: "race-query", cores: 5, steps: raceQuery,
@@ -64,6 +66,7 @@ type program string
 const (
 	shardlog     program = "shardlog"
 	shardlogRace program = "race/shardlog"
+	contractRace program = "race/contract.test"
 	staticcheck  program = "honnef.co/go/tools/cmd/staticcheck@v0.8.2"
 	versitygw    program = "github.com/versity/versitygw/cmd/versitygw@v1.8.0" // a real S3 server
 )
@@ -71,6 +74,9 @@ const (
 func (p program) build(s setting) step {
 	if p == shardlog || p == shardlogRace {
 		return command("go", "build", fmt.Sprint("-race=", p == shardlogRace), "-o", p.path(s), "./cmd/shardlog")
+	}
+	if p == contractRace {
+		return command("go", "test", "-race", "-c", "-o", p.path(s), "./test/contract")
 	}
 	return command("go", "install", string(p)).with("GOBIN=" + s.scratch)
 }
@@ -149,6 +155,14 @@ func raceChecker(s setting) []step {
 func raceClusters(s setting) []step {
 	clusters, _ := racePackages(s.tree)
 	return []step{s.goTest(len(s.cores)/4, append([]string{"-race", "-parallel=7"}, clusters...)...).with(shardlogRace.forHarness(s))}
+}
+
+// Work that a statement wastes shows as a timeout only when processors are short. So three copies
+// share each core, and their nodes believe that they have nine: see journal/bugs/ci15-a-crowded-lane.md.
+func raceStarved(s setting) []step {
+	const script = `seq "$1" | xargs -P "$1" -I COPY "$2" -test.run '^TestAnswersGoByOneRecentDefinitionWhileNodesFail$' -test.v -test.timeout 45m`
+	return []step{command("sh", "-c", script, "sh", fmt.Sprint(3*len(s.cores)), contractRace.path(s)).
+		with(shardlogRace.forHarness(s), "GOMAXPROCS=9").in("test/contract")}
 }
 
 func raceQuery(s setting) []step { return []step{s.goTest(len(s.cores), "-race", query)} }
