@@ -66,6 +66,10 @@ The two changes of the second row were not timed apart. Reading the minutes for 
 **The bar of 250 ns is missed:** it is about 280 for a busy shard, and 430 for a thin one. What stands in the way is in the profile. Two thirds of the first column are sums, histograms and registers, at 3 to 12 ns for each measure, and a third is numbering the keys.
 The rest grows with a summary's bytes, and not with its rows, so it is worst where a wide dataset leaves each shard few. Half of the writing is zstd.
 
+In one run of the standard load at 300,000 events/s, compactors took 0.66 µs an event in all. It was not alternated with a build without summaries, for which earlier runs gave 0.34 to 0.5.
+
+**The bar of 5% of stored bytes holds only for learned tables,** which are cut to a thirtieth of an hour's or a day's blocks. Over a week of 100M spans they took 3%, and wished tables 27% more. Those are what made its panels quick, so they may have 1 GiB beyond the 5%.
+
 **Wishes first had a budget that counted rows alone.** In `whale`, tables by `user_id` passed for cheap, and compactors read each row three times and fell 1,300 jobs behind. A table's cost now counts its bytes in a sample, and one with a class for every four events is declined.
 
 ## Checks
@@ -73,6 +77,9 @@ The rest grows with a summary's bytes, and not with its rows, so it is worst whe
 - `TestSummariesStandForTheirRows` races records in a shard against a model that knows every blob's rows.
 - `TestSummariesStayTrueToTheirBlocks` does so with a real compactor that is restarted, in virtual time.
 - The fault checker's `--also summaries` passed at its first run, with 6,185 answers from summaries under 47 faults. It caught each of five planted bugs.
+
+**It first shared a run with `marks`, and that failed twice on crowded cores.** Once a query node missed `fresh`, and was too starved to audit. Then batches waited past that run's key window of 12 s, and were refused for good. Neither had a wrong answer.
+The feature doubles a run's queries, so it has a run of its own. A zstd encoder for each table, where one for a summary does, was mended too.
 
 The checker's search of the disks finds a deleted value in a removal, but not in a table, whose text is compressed. Only the two tests above look into tables.
 

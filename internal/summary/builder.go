@@ -6,6 +6,8 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/klauspost/compress/zstd"
+
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/base/wire"
 	"github.com/lanternwatch/shardlog/internal/engine"
@@ -189,13 +191,14 @@ func (b *Builder) Finish() (data []byte, headerBytes int, err error) {
 	b.giveUpLacking()
 	d := &Directory{Times: b.times, Tables: make([]Table, len(b.set))}
 	var sections []byte
+	packer := newPacker()
 	for i, table := range b.tabulator.Tables {
 		t, start := &d.Tables[i], len(sections)
 		t.States = make([]Section, len(table.Measures))
 		if table.IsGivenUp() {
 			continue
 		}
-		sections, err = t.pack(sections, table)
+		sections, err = t.pack(packer, sections, table)
 		if err != nil {
 			return nil, 0, err
 		}
@@ -210,7 +213,7 @@ func (b *Builder) Finish() (data []byte, headerBytes int, err error) {
 }
 
 // pack appends the sections of a table that was made, and notes their lengths.
-func (t *Table) pack(dst []byte, made *engine.Table) ([]byte, error) {
+func (t *Table) pack(packer *zstd.Encoder, dst []byte, made *engine.Table) ([]byte, error) {
 	events := made.Events()
 	t.Classes = len(events)
 	if t.Classes == 0 {
@@ -224,7 +227,6 @@ func (t *Table) pack(dst []byte, made *engine.Table) ([]byte, error) {
 	for _, n := range events {
 		plain = wire.AppendUvarint(plain, n)
 	}
-	packer := newPacker()
 	section := func() Section {
 		start := len(dst)
 		dst = packer.EncodeAll(plain, dst)

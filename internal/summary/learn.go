@@ -6,6 +6,8 @@ import (
 	"math"
 	"slices"
 
+	"github.com/klauspost/compress/zstd"
+
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/engine"
 	"github.com/lanternwatch/shardlog/internal/sql"
@@ -33,6 +35,7 @@ const (
 type sampler struct {
 	ctx    context.Context
 	sample engine.Block
+	packer *zstd.Encoder
 	err    error
 	// sizes is by the encoding of a spec without one.
 	sizes map[string]size
@@ -40,7 +43,7 @@ type sampler struct {
 
 func newSampler(ctx context.Context, sample engine.Block) *sampler {
 	sample.Columns = &keptColumns{sample.Columns, map[int]*block.Column{}}
-	return &sampler{ctx: ctx, sample: sample, sizes: map[string]size{}}
+	return &sampler{ctx: ctx, sample: sample, packer: newPacker(), sizes: map[string]size{}}
 }
 
 // keptColumns decodes each column once.
@@ -82,7 +85,7 @@ func (l *sampler) measure(set Set) {
 			z = size{events, events, events, events, events}
 		} else {
 			var packed []byte
-			packed, l.err = (&Table{States: make([]Section, len(table.Measures))}).pack(nil, table)
+			packed, l.err = (&Table{States: make([]Section, len(table.Measures))}).pack(l.packer, nil, table)
 			z.bytes = int64(len(packed))
 		}
 		set[i].size = z
