@@ -69,7 +69,8 @@ At 4 times, the sender ran out of connections and dropped up to half of its trie
 - **A window alone does not level off.** Each tenant still gets a block a tick, so the blocks' half of the cost stays while fewer batches get in. Turns admit the same batches in fewer blocks.
 - **Connections were the next limit.** One costs 200 to 330 µs to open, use once and close. Tenants now get twice as many, and a connection whose sender has left a long queue is closed unread.
 - **Pacing broke the probes.** Under `bench/standard`, whose balancer closes every connection to a node that misses a probe for 1 s, an eighth of `fleet` on four cores fell to 4% saved. Without pacing a sixteenth on two cores still fell to about 20%.
-- **The cause of that was the turns themselves.** Tenants that each waited for their own credit fell into step, and one tick in four had all the work. Once each tick's budget was dealt out, the same run kept 65% of the load, on cores that could take about 85%. Pacing came back after that run, and begins only beyond the refusals that it had.
+- **One cause of that was the turns themselves.** Tenants that each waited for their own credit fell into step, and one tick in four had all the work. Once each tick's budget was dealt out, the same run kept 65% of the load, on cores that could take about 85%. Pacing came back after that run, and begins only beyond the refusals that it had.
+- **That collapse is not cured.** When the machine's load was 280 to 340 and not 120, the same build fell to 5%, as did the last one, in two runs. Once a probe has been missed, every try needs a new connection and loses its hint for 30 s, which costs more than the batch. The next step is to answer probes without their waiting behind batches, or to have the balancer wait 8 s, as the proxy does.
 - *A higher priority for ingest* gained nothing clear, and *compaction's duty cycle* played no part.
 
 On three cores that sixteenth saved everything from a cold start, with 2.3 cores busy on a very crowded machine, and an acknowledgement p99 of 1.4 s.
