@@ -71,6 +71,8 @@ These are one story, oldest first.
 | [Counting an id once](event-ids.md) | Claim the ids of documents and spans in the home shard, and let only a receipt make one a repeat. | Claims stand. What followed a forgotten one was **replaced** by marks. |
 | [OTLP and PostgreSQL](other-protocols.md) | Thin adapters that borrow only codecs. An OTLP request's hash is its key. | Its parameter types were **replaced** by quoted literals, its catalog by real tables, and its conversion to JSON by direct decoders. |
 | [Alerts](alerts.md) | Rules live in the tenant's directory shard, with no lease or coordinator. | Stands. |
+| [Samples](samples-layout.md) | Keep one block format, with columns by series. Merge by ranges of keys, and let the greatest repeat count. | Stands. |
+| [PromQL's steps](promql-steps.md) | Use a range query's steps again wherever two snapshots have the same blocks. | Stands. |
 | [Rules in PromQL](promql-rules.md) | A series is a row. An alert's name travels in its labels, and `keep_firing_for` is counted in memory. | Stands. |
 | [OTLP's metrics](otlp-metrics.md) | Translate on the existing wire decoder, with Prometheus's library for names alone. | Stands. |
 | [Checking metrics](checking-metrics.md) | Prometheus's engine decides which cases of its suite apply. The checker judges samples at an answer's positions. | Stands. |
