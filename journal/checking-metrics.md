@@ -12,6 +12,8 @@ With Prometheus 0.315.1, **1,349 cases run and pass, and 894 are left out.** Of 
 
 It scrapes counters that reset, series that go stale, and NaN and the infinities. It writes through lost replies, a cut link, and three rounds of killed nodes, one of which stops the logs. Then every raw sample, twelve range queries and four lists must be equal.
 
+The test first failed on crowded cores, with samples missing. It had set `--storage.remote.flush-deadline` to 0, for a quick stop. But that deadline also holds when Prometheus falls behind and reshards: in eight runs of eight its log said "Failed to flush all samples", so it had dropped them unsent. The deadline is now long, and the faults and comparisons are the same.
+
 CI uses Debian's 2.42, so the queries avoid `rate` and short windows, whose meaning changed in version 3. conda-forge had only 2.34. Remote write 2 was checked once with 3.15, built from its Go module with `-tags remove_all_sd`, through `SHARDLOG_PROMETHEUS`.
 
 ## The fault checker
@@ -31,4 +33,4 @@ The last has a test of its own in `test/alerts`, with one copy of each log.
 
 ## What a user's queries found
 
-`max_over_time(m[10y:1ms])` killed both query nodes, one after the other: the engine makes room for every step of a subquery before it counts any sample. `max_over_time(vector(1)[1d:1ms])` took 6.4 GB and ran for 20 s past a timeout of 2 s. Neither the suite nor the checker asks such things. Queries are now charged from their text before they run.
+`max_over_time(m[10y:1ms])` killed both query nodes, one after the other: the engine makes room for every step of a subquery before it counts any sample. `max_over_time(vector(1)[1d:1ms])` took 6.4 GB and ran for 20 s past a timeout of 2 s. Neither the suite nor the checker asks such things. Queries are now charged from their text before they run. A second round found that a long literal in `label_replace` took 4 GB over 20,000 series, and that a long pattern outran its timeout by a minute. Both are bounded now.

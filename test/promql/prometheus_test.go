@@ -109,7 +109,7 @@ func startPrometheus(t *testing.T, target, to, token string) api {
 		t.Fatal(err)
 	}
 	harness.BackgroundProgram(t, log, program, "--config.file", config, "--storage.tsdb.path", filepath.Join(dir, "data"),
-		"--web.listen-address", "127.0.0.1:0", "--storage.remote.flush-deadline", "0s")
+		"--web.listen-address", "127.0.0.1:0", "--storage.remote.flush-deadline", "10m") // When it reshards, it drops what it has not sent by then.
 	var address [][]byte
 	harness.Eventually(t, "Prometheus listens", func() error {
 		out, _ := os.ReadFile(log)
