@@ -31,7 +31,9 @@ Waits in ms, from `bench/metrics` on four shared cores, one client, two runs of 
 | Metric names | 0.3 | 1.7, 2.1 | 10, 10 |
 | All ten | 2,672 | 2,552, 2,803 | 919, 858 |
 
-So a first showing costs what Prometheus's does, and a refresh a third. The smallest queries are slower: they ask the log, and a refresh first fetches the blocks that have come since.
+With 150,000 series and a window of an hour, the ten took 1,514 ms in Prometheus, 1,670 with every step evaluated, and 247 at a refresh.
+
+So a first showing costs what Prometheus's does, and a refresh a third to a sixth. The smallest queries are slower: they ask the log, and a refresh first fetches the blocks that have come since.
 
 What is left of a refresh goes by the series and not by the step: about 7 µs for each, to read its last five minutes from a dozen blocks, build its labels and sort it. Sorting by the bytes that differ took that sort from 1.2 to 0.4 µs. Keeping a selector's sorted series between runs is the next step, and would help rules too.
 
