@@ -7,6 +7,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/admit"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/engine"
+	"github.com/lanternwatch/shardlog/internal/query/scan"
 	"github.com/lanternwatch/shardlog/internal/query/views/policy"
 	"github.com/lanternwatch/shardlog/internal/query/views/tally"
 	"github.com/lanternwatch/shardlog/internal/sql"
@@ -65,7 +66,8 @@ func (set *viewSet) candidate(plan *sql.Plan, q *query) policy.Candidate {
 			return !v.Cold && v.Matches(plan) && engine.Derivable(plan, v.plan)
 		})
 	}
-	return policy.Candidate{Plan: plan, Together: set.firstSights.together, Scan: q.scanWork, HasLender: hasLender,
+	resumes := set.asked.Sub(set.askedSince) < policy.ResumeWithin && slices.ContainsFunc(q.snapshots, func(s scan.Snapshot) bool { return len(s.Slices) > 0 })
+	return policy.Candidate{Plan: plan, Together: set.firstSights.together, Resumes: resumes, Scan: q.scanWork, HasLender: hasLender,
 		Active: set.describeActive}
 }
 

@@ -85,6 +85,8 @@ type Candidate struct {
 	Early bool
 	// Standby says that another node has been serving it, and New that it has the priority of a tenant's new queries.
 	Standby, New bool
+	// Resumes says that the dataset has slices, and that its queries began to come to this node within ResumeWithin.
+	Resumes bool
 	// Scan returns the work of scanning a window.
 	Scan func(sql.Range) int64
 	// HasLender reports whether another view could give it all of its panes.
@@ -111,10 +113,24 @@ func (c *Candidate) expectedRuns(v *View) int {
 	switch {
 	case c.Repeated:
 		return max(v.Runs, 1)
-	case !IsDashboard(c.Together) && slides(c.Plan, shortWindow), IsDashboard(c.Together) && slides(c.Plan, math.MaxInt64):
+	case !IsDashboard(c.Together) && slides(c.Plan, shortWindow), IsDashboard(c.Together) && c.isPanel():
 		return 1
 	}
 	return 0
+}
+
+// ResumeWithin is how long the dashboards that were open before a restart take to come again.
+const ResumeWithin = time.Minute
+
+// isPanel reports whether one of a dashboard's queries should share the build of the others. A long window does if it may have slices, has few
+// more rows, or has so many that they must not be scanned twice. Otherwise a scan answers sooner, and the next run may have other variables.
+func (c *Candidate) isPanel() bool {
+	const mostMore, hugeScan = 2, 128 * LargeScan
+	if slides(c.Plan, mediumWindow) || !slides(c.Plan, math.MaxInt64) {
+		return slides(c.Plan, mediumWindow)
+	}
+	all := c.Scan(c.Plan.Range)
+	return c.Resumes || all >= hugeScan || all <= mostMore*c.Scan(sql.Range{Min: c.Plan.Now - mediumWindow, Max: c.Plan.Now})
 }
 
 // IsDashboard reports whether so many new queries together are most likely a dashboard's panels.

@@ -117,3 +117,18 @@ func TestAnAlertThatIsTakenOverGetsItsTurnShortlyBeforeItIsDue(t *testing.T) {
 		}
 	}
 }
+
+func TestALongPanelGetsAViewAtFirstSightIfItResumesOrIsHuge(t *testing.T) {
+	week := &sql.Plan{Now: 7 * value.Day, Range: sql.Range{Max: 7 * value.Day}}
+	for _, c := range []struct {
+		eachSecond int64
+		resumes    bool
+		runs       int
+	}{{100, false, 0}, {100, true, 1}, {1000, false, 1}} {
+		scan := func(r sql.Range) int64 { return (r.Max - r.Min) / value.Second * c.eachSecond }
+		panel := Candidate{Plan: week, Together: dashboardPanels, Resumes: c.resumes, Scan: scan}
+		if got := panel.expectedRuns(new(NewView(week))); got != c.runs {
+			t.Errorf("%+v: %d runs are expected", c, got)
+		}
+	}
+}
