@@ -64,6 +64,7 @@ The rig shared six cores with other work, and the machine's load was 110 to 330.
 | 18 | 2381c20cc | Twins, with kills | about 9,000 pairs | 2,134 |
 | 19 | f83953b44 | Kills, a paused compactor, a burst, an emptied log disk, all killed, a restore | 2,465 | 1,391 |
 | 20 | f83953b44 | Twins, with kills | about 14,000 pairs | 2,292 |
+| 21 | 8b4f19925 | Query nodes killed and paused, a compactor killed, a burst, all logs killed, all killed |  |
 
 The counters show that the other paths ran too. Run 16 had 4,990 batches that left on a tick, 16,415 matches in tombstones, 190,988 repeated samples passed over, and 6,632 reused steps.
 
