@@ -39,7 +39,7 @@ After each run with the oracle, the rig corrupts its record in five ways: an ext
 
 ## The runs
 
-The rig shared six cores with other work, and the machine's load was 110 to 330. So these runs say nothing of speed. All but runs 4, 7 and 15 used `--hurry`. "From summaries" is `query_summary_answers_total`, which each node counts for itself. No run had a violation.
+The rig shared six cores with other work, and the machine's load was 70 to 330. So these runs say nothing of speed. All but runs 4, 7 and 15 used `--hurry`. "From summaries" is `query_summary_answers_total`, which each node counts for itself. No run had a violation.
 
 | Run | Commit | Faults and load | Answers checked | From summaries |
 | --- | --- | --- | --- | --- |
@@ -64,7 +64,7 @@ The rig shared six cores with other work, and the machine's load was 110 to 330.
 | 18 | 2381c20cc | Twins, with kills | about 9,000 pairs | 2,134 |
 | 19 | f83953b44 | Kills, a paused compactor, a burst, an emptied log disk, all killed, a restore | 2,465 | 1,391 |
 | 20 | f83953b44 | Twins, with kills | about 14,000 pairs | 2,292 |
-| 21 | 8b4f19925 | Query nodes killed and paused, a compactor killed, a burst, all logs killed, all killed |  |
+| 21 | 8b4f19925 | Query nodes killed and paused, a compactor killed, a burst, all logs killed, all killed | 2,474 | 1,241 |
 
 The counters show that the other paths ran too. Run 16 had 4,990 batches that left on a tick, 16,415 matches in tombstones, 190,988 repeated samples passed over, and 6,632 reused steps.
 
