@@ -31,7 +31,7 @@ Waits in ms, from `bench/metrics` on four shared cores, one client, two runs of 
 | Metric names | 0.3 | 1.7, 2.1 | 10, 10 |
 | All ten | 2,672 | 2,552, 2,803 | 919, 858 |
 
-With 150,000 series and a window of an hour, the ten took 1,514 ms in Prometheus, 1,670 with every step evaluated, and 247 at a refresh.
+A third run took 2,745 ms with every step, and 703 at a refresh. With 150,000 series and a window of an hour, the ten took 1,514 ms in Prometheus, 1,670 with every step evaluated, and 247 at a refresh.
 
 So a first showing costs what Prometheus's does, and a refresh a third to a sixth. The smallest queries are slower: they ask the log, and a refresh first fetches the blocks that have come since.
 

@@ -45,13 +45,13 @@ A delete by value could take the winner and leave a loser, or not, as merges hap
 
 | A million series, 20 minutes of history | Backfill, µs | Live, µs | Bytes |
 | --- | --: | --: | --: |
-| Shardlog | 2.9, 3.2 | 4.0, 3.8 | 3.0, 3.4 |
+| Shardlog | 2.9, 3.2, 3.0 | 4.0, 3.8, 5.2 | 3.0, 3.4, 3.2 |
 | Prometheus 3.15.1, and once with 15 minutes | 19.0, 15.7 | 19.8, 18.6 | 3.7, 4.3 |
 | Prometheus 2.42, Debian's | 23.1 | 26.4 | 3.8 |
 
 With 150,000 series and an hour of history, a sample took 2.5 µs in the backfill against 12.7, and 1.7 bytes against 3.0. Live it took 13.5 µs against 16.7, since the idle cluster is then most of the cost.
 
-Prometheus spent about half of its time collecting garbage, and memory is slow on this machine, so expect a smaller gap elsewhere. Of a live sample's 3.8 µs, 1.2 is the idle cluster. By role, ingest is 0.9, the compactor 0.95, and the blob service and the log 0.8 each, which go by the request and not by its samples.
+Prometheus spent about half of its time collecting garbage, and memory is slow on this machine, so expect a smaller gap elsewhere. Of a live sample's 3.8 µs, 1.2 is the idle cluster. By role, ingest is 0.9, the compactor 0.95, and the blob service and the log 0.8 each, which go by the request and not by its samples. In the worst run the compactor took 2.3.
 
 The floor for ingest is about 0.25 µs: Snappy, and comparing 200 bytes of labels. Knowing a repeated label by its bytes took ingest from about 1.0 to 0.8. The compactor waits for memory: its first three merges see each series about once, so each is a hash lookup and a scattered read. Both are fetched ahead, which I did not measure by itself.
 
