@@ -71,7 +71,6 @@ func TestANewPackageOrModuleNeedsNoList(t *testing.T) {
 		"[go run] . ./test/check false",
 		"[go run] . ./test/check false",
 		"[go run] . ./test/check false",
-		"[go run] . ./test/check false",
 		"[go test] . ./... false",
 		"[go test] . ./internal/blob/blobserver false",
 		"[go test] . ./internal/log/sim false",
