@@ -102,6 +102,8 @@ These are one story, oldest first.
 | [Direct decoders](direct-decoders.md) | Shippers' requests go to ingest as they were sent, and become lines only to be sifted. Our own inflater. | Stands. |
 | [Joining batches](joining-batches.md) | Hold batches only if their senders are on timers, and forward them to one node. | Its probe is replaced by the next. |
 | [One tick](one-tick.md) | Small batches leave together on a tick, load never changes a route, and an overloaded node has its tenants take turns. | Stands. |
+| [Receipts, once](receipts-once.md) | Write each receipt once, into files that checkpoints share. | Stands. |
+| [Upkeep in a fleet](fleet-upkeep.md) | Let heartbeats pass clients, and share calls and wake-ups among shards. | Stands. The burst is missed. |
 | [The write path's cost](write-path-cost.md) | Share wake-ups and fsyncs, merge an event only once, and keep no idle processors. | Stands. |
 | [Waking less](wake-ups.md) | BLAKE3, raw socket calls, coalesced reads, a thrifty read index, and hints that lead senders to the gatherer. | Stands. |
 | [Between hosts](between-hosts.md) | Bytes are near their floor, so send fewer packets: a slower beat, and upkeep that waits for it. | Stands. |
@@ -125,6 +127,7 @@ These are one story, oldest first.
 | [Lazy erasure](lazy-erasure.md) | Erase within a set time, a week by default, and the delete's text too. | Stands. |
 | [Deletion vectors](deletion-vectors.md) | Search for a delete's rows once, and save them. | Stands. |
 | [Keeping summaries](keeping-summaries.md) | The shard carries each summary's list of blocks through compaction, and deleted rows are saved beside it. | Stands. |
+| [Answering from summaries](summaries.md) | Keep a table for each set of fields that is in use, and read it with the engine. | Stands. |
 | [Regrouping](regrouping.md) | Part closed hours by a hash of the field that deletes name, where that will pay. | Stands. |
 | [Proving erasure](proving-erasure.md) | A delete is listed until every blob node has erased it. Only names that may be data are forgotten. | Stands. |
 | [Trimming and collection](trimming-and-collection.md) | One floor in the shard's state, from checkpoints and pins. | Stands. |

@@ -10,9 +10,11 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | --- | --- | --- | --- |
 | [B1](b1-whole-event-as-json.md) | `to_jsonb(t)` of a dataset was NULL | wrong answer | fixed |
 | [B2](b2-window-past-retention.md) | A window longer than the retention drew no warning | wrong answer | fixed |
+| [BOR1](bor1-a-view-borrows-another-order.md) | A view borrowed panes from one that orders strings otherwise, in no release | wrong answer | fixed |
+| [POU1](pou1-a-slice-loses-parts-of-a-block.md) | A slice that was made from summaries lost or doubled parts of a block, in no release | wrong answer | fixed |
 | [CUT1](cut1-a-shortened-segment-drops-damaged-copies.md) | A restart drops the damaged copies in a shortened segment | lost data | fixed |
 | [DIA1](dia1-a-repeat-in-a-later-dialect.md) | A repeat by positions was read in a later dialect | lost data | fixed |
-| [DIA2](dia2-members-of-an-event-as-json.md) | `to_jsonb(t)->'u'->>'id'` is NULL, with no warning | wrong answer | open |
+| [DIA2](dia2-members-of-an-event-as-json.md) | `to_jsonb(t)->'u'->>'id'` was NULL, with no warning | wrong answer | fixed |
 | [DIA3](dia3-difference-from-a-time-read-back.md) | `time - $1 > interval '0'` holds for the time that was just read | wrong answer | fixed |
 | [HLF1](hlf1-blocked-output-stopped-a-node.md) | One hung disk silenced alerts, and stalled the healthy hosts | hang | fixed |
 | [HLF2](hlf2-a-port-could-not-use-joined-hosts.md) | Without TLS, a host's port could not use hosts that joined later | broken promise | fixed |
@@ -47,7 +49,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [U5](u5-a-resolve-was-given-up.md) | PagerDuty's resolves were given up after a day | wrong answer | fixed |
 | [CI14](ci14-two-chance-failures.md) | Two tests failed by chance under the race detector | test | fixed |
 | [CI15](ci15-a-crowded-lane.md) | Two queries ran past their timeout in the lane of clusters under the race detector | slow path | fixed |
-| [HLF4](hlf4-a-stall-after-a-join.md) | Writes stalled for two seconds after a join | hang | open |
+| [HLF4](hlf4-a-stall-after-a-join.md) | Writes stalled for two seconds after a join | hang | partly fixed |
 
 ## Worked on since d33a325
 
@@ -81,7 +83,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [KEE7](kee7-a-refused-delete-was-half-done.md) | OPS20's guard refused a delete that had struck in other shards | broken promise | fixed |
 | [KN3](kn3-half-a-line-without-growing.md) | Without `--growing`, half a line of CSV or text was saved | wrong answer | fixed; the rest is a limit |
 | [KN4](kn4-an-equal-report-was-skipped.md) | A second report with the same events was skipped with exit 0 | lost data | fixed; the rest is a limit |
-| [KN8](kn8-batched-anew.md) | Documents and spans that a shipper batched anew counted twice, despite their ids | wrong answer | open |
+| [KN8](kn8-batched-anew.md) | Documents and spans that a shipper batched anew counted twice, despite their ids | wrong answer | fixed, and a limit without ids |
 | [KN13](kn13-a-surge-is-cut-too-far.md) | In an incident, a surge is cut to twice its usual rate | broken promise | open, no time |
 | [KN14](kn14-a-tail-that-is-behind-leaves-events-out.md) | A tail that was 20 s behind left events out | lost data | fixed; the rest is a limit |
 | [KN15](kn15-pagerduty-alerts-stayed-open.md) | PagerDuty alerts stayed open for good | wrong answer | fixed; the rest is a limit |
