@@ -79,7 +79,7 @@ In one run of the standard load at 300,000 events/s, compactors took 0.66 µs an
 - The fault checker's `--also summaries` passed at its first run, with 6,185 answers from summaries under 47 faults. It caught each of five planted bugs.
 
 **It first shared a run with `marks`, and that failed twice on crowded cores.** Once a query node missed `fresh`, and was too starved to audit. Then batches waited past that run's key window of 12 s, and were refused for good. Neither had a wrong answer.
-The feature doubles a run's queries, so it has a run of its own. A zstd encoder for each table, where one for a summary does, was mended too.
+The feature doubles a run's queries. It then got a lighter run of its own, but a fault test that fails keeps its load, so the shared run was put back. A zstd encoder for each table, where one for a summary does, was mended too.
 
 The checker's search of the disks finds a deleted value in a removal, but not in a table, whose text is compressed. Only the two tests above look into tables.
 
