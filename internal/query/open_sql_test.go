@@ -85,6 +85,7 @@ func TestAnInnerQuerySeesAnOuterQuerysObject(t *testing.T) {
 		"t.u->'home'->>'zip.code'":      "[[0150] [NULL]]",
 		"t.u::jsonb - 'home'":           `[[{"id": 7}] [NULL]]`,
 		"t.u IS NULL":                   "[[false] [true]]",
+		"(t.u, t.n) IS NOT NULL":        "[[true] [false]]",
 		"typeof(t.u)":                   "[[object] [NULL]]",
 		"coalesce(t.u ? 'home', false)": "[[true] [false]]",
 	} {

@@ -91,7 +91,7 @@ func (c clause) expr(node *pg.Node) *pg.Node {
 		}
 		if row := n.NullTest.Arg.GetRowExpr(); len(row.GetArgs()) > 0 {
 			tests, _ := mapList(c.exprs(row.Args), func(column *pg.Node) *pg.Node {
-				return &pg.Node{Node: &pg.Node_NullTest{NullTest: &pg.NullTest{Arg: column, Nulltesttype: n.NullTest.Nulltesttype}}}
+				return c.withOuterObject(&pg.Node{Node: &pg.Node_NullTest{NullTest: &pg.NullTest{Arg: column, Nulltesttype: n.NullTest.Nulltesttype}}})
 			})
 			return logicNode(pg.BoolExprType_AND_EXPR, tests...)
 		}
