@@ -50,6 +50,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [CI14](ci14-two-chance-failures.md) | Two tests failed by chance under the race detector | test | fixed |
 | [CI15](ci15-a-crowded-lane.md) | Two queries ran past their timeout in the lane of clusters under the race detector | slow path | fixed |
 | [HLF4](hlf4-a-stall-after-a-join.md) | Writes stalled for two seconds after a join | hang | partly fixed |
+| [ELC1](elc1-first-elections-on-slow-disks.md) | A new cluster on slow disks repeats some first elections | slow path | open |
 
 ## Worked on since d33a325
 

@@ -6,7 +6,7 @@
 
 `TestDeletesAreExactForLongValuesAndObjects` and `TestAnswersGoByOneRecentDefinitionWhileNodesFail` failed in CI on 8f6d98be, in the lane `race-cluster`, with a query's timeout of 30 s. Neither test was changed.
 
-**A pattern over a long value missed the DFA.** A value so long that its match must be able to stop halfway went to Go's regexp, one metered character at a time. The DFA now reads it in stretches, and the meter is charged as before.
+**A pattern over a long value missed the DFA.** A value so long that its match must be able to stop halfway went to Go's regexp, one metered character at a time. The DFA now reads it in stretches, and the meter is charged at the same rate, but for each byte where it was for each character.
 Under `-race` on six cores the first test took 9.5 s, and now takes 2.2 to 2.4.
 
 **A composite statement's scans each went by the definitions that the node knew at that moment.** After a change, the first scan ran by the old ones, ran again by the new, and only then started the statement again.
@@ -25,7 +25,9 @@ The wasted scans are shown by the new test. That they caused the timeouts is lik
 ## The lane
 
 After the first two rows I blamed the crowding alone, and gave the lane 21 clusters on 13 cores. Another model found that this made the failed test easier, with no cause shown. It was right, and the third row led to the cause.
-So the lane `race-starved` now runs that test on the share that it had, a third of a core, three times over. The other tests keep the roomier lane, since a share that depends on which tests happen to meet fails them by chance.
+So the lane `race-starved` now runs both tests on the share that they had, a third of a core, three times over. A third model found that as strict for them. It is not shown to fail without the fix, and its first run passed in 680 s. The other tests keep the roomier lane, since a share that depends on which tests happen to meet fails them by chance.
+
+**Left.** A statement that lists a dataset's fields still notes its held snapshot's definitions for the whole node, which costs other queries a second try.
 
 ## The order of the lanes
 

@@ -35,7 +35,7 @@ var lanes = []lane{
 	{name: "sim", cores: 4, steps: simulate,
 		about: "the log's simulator on more seeds, and its planted bugs"},
 	{name: "race-starved", cores: 1, steps: raceStarved, needs: []program{shardlogRace, contractRace},
-		about: "a test of failing nodes, with the race detector, on a third of a core"},
+		about: "two tests of long statements, with the race detector, on a third of a core"},
 	{name: "lint", cores: 2, steps: lint, needs: []program{staticcheck},
 		about: "gofmt, vet, staticcheck, shellcheck, and the page's types, format and built files"},
 	{name: "race-query", cores: 5, steps: raceQuery,
@@ -160,8 +160,9 @@ func raceClusters(s setting) []step {
 // Work that a statement wastes shows as a timeout only when processors are short. So three copies
 // share each core, and their nodes believe that they have nine: see journal/bugs/ci15-a-crowded-lane.md.
 func raceStarved(s setting) []step {
-	const script = `seq "$1" | xargs -P "$1" -I COPY "$2" -test.run '^TestAnswersGoByOneRecentDefinitionWhileNodesFail$' -test.v -test.timeout 45m`
-	return []step{command("sh", "-c", script, "sh", fmt.Sprint(3*len(s.cores)), contractRace.path(s)).
+	const script = `seq "$1" | xargs -P "$1" -I COPY "$2" -test.run "$3" -test.parallel 1 -test.v -test.timeout 45m`
+	const tests = "^(TestAnswersGoByOneRecentDefinitionWhileNodesFail|TestDeletesAreExactForLongValuesAndObjects)$"
+	return []step{command("sh", "-c", script, "sh", fmt.Sprint(3*len(s.cores)), contractRace.path(s), tests).
 		with(shardlogRace.forHarness(s), "GOMAXPROCS=9").in("test/contract")}
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/log/core"
+	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // reportDelays has every running node report a delay at each interval, for good.
@@ -117,7 +118,14 @@ func TestLogsElectASequencerOnVerySlowDisks(t *testing.T) {
 	}
 }
 
-func TestANewClusterHasOneElectionForEachLog(t *testing.T) {
+func TestANewClusterHasOneElectionForEachLog(t *testing.T) { electOnceForEachLog(t, 40) }
+
+// A slow disk outlasts a campaign, which is then made again.
+func TestANewClusterOnSlowDisksHasOneElectionForEachLog(t *testing.T) {
+	isolate.ExpectFailure(t, "ELC1", isolate.Limits{}, func(t *testing.T) { electOnceForEachLog(t, 150) })
+}
+
+func electOnceForEachLog(t *testing.T, mostLagMillis int) {
 	for seed := range uint64(5) {
 		w := &world{rng: rand.New(rand.NewPCG(seed, 0)), tuning: core.DefaultTuning(false)}
 		w.cluster.Shards, w.cluster.Replicas, w.weather = 40, 3, weather{latency: ms, diskLatency: 2 * ms}
@@ -125,7 +133,7 @@ func TestANewClusterHasOneElectionForEachLog(t *testing.T) {
 			w.populate(4, 4)
 			s := script{world: w}
 			for _, h := range w.hosts {
-				h.diskLag = time.Duration(w.rng.IntN(40)) * ms // slower ones outlast a campaign, which is then made again
+				h.diskLag = time.Duration(w.rng.IntN(mostLagMillis)) * ms
 				w.boot(h)
 				s.runFor(700 * ms)
 			}
