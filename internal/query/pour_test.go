@@ -3,6 +3,7 @@ package query
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -62,6 +63,14 @@ func (s *summaryStage) pour(parts []scan.Part, plainly bool) (results string) {
 	return results
 }
 
+// pourSomeParts compares what they come to with a plain scan.
+func (s *summaryStage) pourSomeParts(in logtypes.Shard) {
+	parts := s.someParts(in)
+	if got, want := s.pour(parts, false), s.pour(parts, true); got != want {
+		s.Fatalf("%d parts came to\n%.600s\nwant\n%.600s", len(parts), got, want)
+	}
+}
+
 func TestAnyPartsArePouredOnceEach(t *testing.T) {
 	t.Parallel()
 	s := newSummaryStage(t, 1, 0)
@@ -73,12 +82,26 @@ func TestAnyPartsArePouredOnceEach(t *testing.T) {
 	s.settle(in)
 	for range 150 {
 		s.step()
-		parts := s.someParts(in)
-		if got, want := s.pour(parts, false), s.pour(parts, true); got != want {
-			t.Fatalf("%d parts came to\n%.600s\nwant\n%.600s", len(parts), got, want)
-		}
+		s.pourSomeParts(in)
 	}
-	if counts.Tables.Load() == 0 || counts.Unusable.Load() == 0 {
-		t.Errorf("%d tables were used and %d were unusable, which shows too little", counts.Tables.Load(), counts.Unusable.Load())
+	if counts.Tables.Load() == 0 {
+		t.Error("no table was used")
+	}
+
+	// Random steps may meet no unusable table. One is unusable if its blob is lost once EXPLAIN has read only the directory.
+	s, in = settledStage(t)
+	s.rng = rand.New(rand.NewPCG(1, 1))
+	_, err := s.try(Request{SQL: "EXPLAIN " + pouredPanels[0]})
+	s.must(err)
+	lost := map[string]bool{}
+	for _, made := range s.snapshot(in).Summaries {
+		lost[made.Blob.Name(in)] = true
+	}
+	s.lost.Store(&lost)
+	for range 10 {
+		s.pourSomeParts(in)
+	}
+	if s.nodes[0].scanner.Summaries.Unusable.Load() == 0 {
+		t.Error("no table was unusable")
 	}
 }
