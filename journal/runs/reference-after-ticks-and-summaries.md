@@ -1,0 +1,64 @@
+# Reference runs after ticks and summaries
+
+Old and new builds took turns, three times each, on a 32-core AMD EPYC virtual machine that ran nothing else. Both got their load from the new build's `bench/standard`. "Stolen" is how long the machine's cores waited for its host.
+
+## `fleet`, against 8f6d98be
+
+**Every bar is missed. The whole fleet did not start within a minute, and half of it collapses with both builds.**
+
+### The whole, 2381c20c
+
+```sh
+taskset -c 0-25 shardlog up --dir DIR --listen 127.0.0.1:0 --shards 16384 --log 16 --blob 64 --ingest 64 --query 320 --compactor 32 --retention 16
+```
+
+| Build | Serving within 60 s | Nodes not ready, of 512 | The machine's CPU-seconds, in about 65 s | Stolen |
+| --- | --- | --: | --- | --- |
+| 8f6d98be | In none of three runs | 464 each time | 1,583, 1,604, 1,598 | 12, 0, 0 s |
+| 2381c20c | In none of three runs | 464 each time | 1,612, 1,609, 1,605 | 1, 0, 0 s |
+
+So the 26 cores were full, and no load was sent. The first log node either did not answer, or had a log that could not yet tell whether its disk was current. Each run was stopped at 60 s, so whether it would have started later is not known.
+One more start, of 797c6f58 with `GOMAXPROCS=2` and `--memory 256MiB`, was not serving when it was stopped at 30 s. [An earlier build](scale.md) served with these node counts after 6.6 s. The cause was not traced.
+
+On another quiet machine, one start each of c1638c7 and of ae995a29's code was not serving after 35 s either. Log nodes had used 409 and 308 CPU-seconds by then. In the new build half of a log node's profile was under its lock, with peers' reports at 17% and HTTP calls at 15%. Each of its query nodes had used a second or more, and c1638c7's less.
+
+### Half, 797c6f58
+
+This is 1,500 tenants on 256 processes and 13 cores, with 100,000 events/s in 28,200 batches. Three generators shared 16 other cores, with a limit of 20,000 open files each. The load lasted 90 s, where the bar asks for 15 minutes.
+
+```sh
+taskset -c 0-12 shardlog up --dir DIR --listen 127.0.0.1:0 --shards 8192 --log 8 --blob 32 --ingest 32 --query 160 --compactor 16 --retention 8 --memory 256MiB
+taskset -c 16-31 standard --cluster DIR/cluster.json --rate 20M --event-scale 0.005 --query-scale 0.05 --dense 5m --history 1M --warmup 30s --duration 60s --check-for 3s \
+  --cores 0-12 --generators 3 --slice $I --seed 7101 --start-at $IN_50_SECONDS --json s$I.json    # for I in 0, 1 and 2
+```
+
+Every run served after 8 to 10 s, and had its tenants and their history about 15 s later. The saved events and the share answered are the first generator's, whose load is about 33,000 events/s.
+
+| Build | Events/s saved in the first 10 s | Afterwards, by 10 s | Answered afterwards | Idle cores, of 13 | Answers checked | Stolen |
+| --- | --: | --- | --- | --: | --- | --: |
+| 8f6d98be | 151 | 0 | 0.0% | 0.0 | None: stopped 15 s after the load | 4 s |
+| 797c6f58 | 3,430 | 190 to 443 | 0.7 to 1.9% | 0.1 | None: stopped 60 s after the load, while it settled 417,000 batches of unknown outcome | 3 s |
+| 8f6d98be | 322 | 0 | 0.0% | 0.0 | None, as above | 2 s |
+| 797c6f58 | 2,390 | 124 to 374, up to the 50th second | 0.4 to 1.2% | 0.3 | One generator finished in time: 0 wrong in 500 totals, 645 answers' rows and 5,183 positions | 1 s |
+| 8f6d98be | 272 | 0 | 0.0% | 0.0 | None, as above | 2 s |
+| 797c6f58 | 6,420 | 296 to 498, up to the 50th second | 0.9 to 1.8% | 0.5 | 0 wrong in 1,500 totals, 1,948 answers' rows and 17,980 positions | 1 s |
+
+Only the last run has a whole report. Its alerts' windows were full, and its panels' 17% full.
+
+| Bar | The last run | |
+| --- | --- | --- |
+| Everything saved | 599 of 28,200 batches a second. 2.17M were refused with `429 over_limit`, 52 with 503, and 280,000 were not sent | **Missed** |
+| 300 µs a batch over the write path | 17,500 µs for each that was saved | **Missed** |
+| Alerts, p99 100 ms and p99.9 1 s | 860 ms and 1.96 s, with 162 refused over the whole run. The second run had 1.9 and 4.1 s | **Missed** |
+| Panels, p99 250 ms | 1.84 s. The second run's were refused | **Missed** |
+| Long panels, p99 2 s | 1.84 s. The second run's were refused | Held once, **missed** once |
+| First-time queries, p50 1 s and p99 10 s | 46 and 820 ms. The second run had 180 ms and 1.1 s | Held |
+| First showings, 85% within the limits | 82%. The second run had 52% | **Missed** |
+| No election | 5,956 between the first and the last sample, after 13,705 before | **Missed** |
+| Levels | The log's length rose 40%, and memory held, at 39 GB. The other two could not be judged | **Missed** |
+
+Of the 13 busy cores, ingest nodes took 46%, query nodes 22%, blob nodes 11%, log nodes 10%, compactors 6% and retention 4%.
+
+**What changed:** the old build saves nothing and refuses queries too. The new one saves 1 to 2% of the load and answers most queries, mostly within seconds, but it does not level off near its capacity.
+The generators were not the limit in its runs: at least 10 of the other 19 cores were idle, and their lag's p99 was under 25 ms. No profile was taken, and `--memory 256MiB` was not varied, so the cause is not known.
+
