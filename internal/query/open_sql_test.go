@@ -125,3 +125,18 @@ func TestATimeThatWasReadBackIsNoDistanceFromItsEvents(t *testing.T) {
 type utcSession struct{ relational.Session }
 
 func (utcSession) OtherZone() string { return "" }
+
+func TestATestForNullIsRefusedIfTwoTablesCouldBeMeant(t *testing.T) {
+	c := newCluster(t, 1, 1)
+	c.sendEvents(fields{"n": int64(1), "u.id": int64(7)})
+	c.id.Name = "e"
+	c.sendEvents(fields{"k": int64(1)})
+	for _, tested := range []string{"u", "(u, 1)"} {
+		a, err := c.try(Request{SQL: "SELECT (SELECT " + tested + " IS NOT NULL FROM e LIMIT 1) FROM d"})
+		if err == nil {
+			t.Errorf("%s gave %v, with the warnings %q", tested, a.Rows, a.Warnings)
+		} else if !strings.Contains(err.Error(), "ambiguous") {
+			t.Errorf("%s: %v", tested, err)
+		}
+	}
+}

@@ -86,16 +86,13 @@ func (c clause) expr(node *pg.Node) *pg.Node {
 			return c.inScanIfObject(c.withObjectOperand(mapChildren(node, c.expr)))
 		}
 	case *pg.Node_NullTest:
-		if ref := n.NullTest.Arg.GetColumnRef(); ref != nil && !c.aliases && c.variableOf(c.reference(c.scope, ref, true)) != c.variableOf(c.reference(c.scope, ref, false)) {
-			refuseAmbiguous(c.columnName(ref)) // One table's object could be meant as well as another's field.
-		}
 		if row := n.NullTest.Arg.GetRowExpr(); len(row.GetArgs()) > 0 {
-			tests, _ := mapList(c.exprs(row.Args), func(column *pg.Node) *pg.Node {
-				return c.withOuterObject(&pg.Node{Node: &pg.Node_NullTest{NullTest: &pg.NullTest{Arg: column, Nulltesttype: n.NullTest.Nulltesttype}}})
+			tests, _ := mapList(row.Args, func(column *pg.Node) *pg.Node {
+				return c.nullTest(&pg.Node{Node: &pg.Node_NullTest{NullTest: &pg.NullTest{Arg: column, Nulltesttype: n.NullTest.Nulltesttype}}})
 			})
 			return logicNode(pg.BoolExprType_AND_EXPR, tests...)
 		}
-		return c.withOuterObject(mapChildren(node, c.expr))
+		return c.nullTest(node)
 	case *pg.Node_RowExpr:
 		refuse("row values are supported only in comparisons and count(DISTINCT ...)")
 	}
@@ -103,6 +100,14 @@ func (c clause) expr(node *pg.Node) *pg.Node {
 		return bound
 	}
 	return c.inScanIfObject(mapChildren(node, c.expr))
+}
+
+// nullTest binds IS NULL or IS NOT NULL of one value.
+func (c clause) nullTest(test *pg.Node) *pg.Node {
+	if ref := test.GetNullTest().Arg.GetColumnRef(); ref != nil && !c.aliases && c.variableOf(c.reference(c.scope, ref, true)) != c.variableOf(c.reference(c.scope, ref, false)) {
+		refuseAmbiguous(c.columnName(ref)) // One table's object could be meant as well as another's field.
+	}
+	return c.withOuterObject(mapChildren(test, c.expr))
 }
 
 func (c clause) call(node *pg.Node) *pg.Node {
