@@ -62,3 +62,36 @@ Of the 13 busy cores, ingest nodes took 46%, query nodes 22%, blob nodes 11%, lo
 **What changed:** the old build saves nothing and refuses queries too. The new one saves 1 to 2% of the load and answers most queries, mostly within seconds, but it does not level off near its capacity.
 The generators were not the limit in its runs: at least 10 of the other 19 cores were idle, and their lag's p99 was under 25 ms. No profile was taken, and `--memory 256MiB` was not varied, so the cause is not known.
 
+## `whale`, ae995a29 against c1638c7
+
+**Both bars are missed: no run held every limit, and 0 to 6% of first showings came within 250 ms, where 85% should.** The new build's alerts were worse than c1638c7's.
+
+```sh
+timeout -k 20 270 standard --binary BUILD --seed SEED --whale --rate 600k --warmup 60s --duration 60s --dense 5m --history 10M --check-for 5s --cores 0-7 --gen-cores 16-31 --fill-cores 0-31
+```
+
+For lack of time this is shorter than the reference run, which warms up for 90 s and measures 120, and than the bar's ten minutes. **The measured minute has one new dashboard, and still has the end of the cold start,** so it can't be compared with earlier figures. Alerts' windows were 98 to 99% full, and panels' 21 to 23%.
+
+| Build, seed | Events per CPU-second | Query, ingest, blob, compactor, log (µs) | Alert p99 | Panels' and long panels' p99 | Acknowledgement p99 | Answered | Limits missed | Stolen |
+| --- | --: | --- | --- | --- | --- | --: | --: | --: |
+| c1638c7, 7201 | No report | | 28 to 93 ms | 7.6 and 2.65 s | | 100% | | 7 s |
+| New, 7201 | No report | | 33 to 98 ms | refused, 10.6 s | | 98.6% in the first 10 s | | 23 s |
+| c1638c7, 7202 | 104k | 6.78, 1.09, 0.90, 0.49, 0.31 | 52 ms | refused, refused | 325 ms | 93.44% | 6 | 10 s |
+| New, 7202 | 112k | 5.36, 0.95, 0.98, 1.35, 0.25 | **4.35 s** | 4.75, 5.2 s | 385 ms | 99.78% | 7 | 61 s |
+| c1638c7, 7203 | 111k | 6.56, 0.99, 0.72, 0.44, 0.27 | 61 ms | 8.9, 10.6 s | 315 ms | 100% | 3 | 6 s |
+| New, 7203 | 108k | 5.92, 0.96, 0.86, 1.25, 0.24 | **485 ms** | 10.2, 6.5 s | 390 ms | 100% | 5 | 2 s |
+
+The timeout stopped both runs of the first pair while the oracle worked, so **their answers were not checked.** Their figures are from the progress lines of the first 50 measured seconds: the range of the alerts' p99 by 10 s, and the panels' worst.
+The other four had no wrong answer, in the total, 775 to 892 positions and the rows of 11 to 16 answers each. They had no election. Their levels held, but for the log's length in c1638c7's last run, which rose 31%. Peak memory was 28.5 to 31 GB.
+
+| Build, seed | The new dashboard's panels | Within 250 ms | Within their limits | p99 of those that summaries could serve | The warm-up's 204 first showings within 250 ms | Queries refused or timed out, with the warm-up |
+| --- | --: | --: | --: | --- | --: | --: |
+| c1638c7, 7202 | 15 | 0% | 0% | 3.1 s | 1% | 123 |
+| New, 7202 | 15 | 0% | 20% | 540 ms | 7% | 6 |
+| c1638c7, 7203 | 17 | 6% | 6% | 8 s | 0% | 100 |
+| New, 7203 | 17 | 6% | 24% | 10.2 s | 5% | 105 |
+
+- **Missed by the new build in both reports:** alerts' p99 and p99.9, panels, long panels and first showings. With seed 7202 it also refused a first-time query, and missed the share answered. c1638c7 held both limits on alerts.
+- **Its alerts were slow in the first 10 measured seconds,** with a p99 of 4.65 and 1.46 s, where c1638c7 had 52 and 73 ms. Afterwards they had 28 to 154 ms.
+- **The cost in all is the same.** Query nodes took 0.6 to 1.4 µs less, and compactors 0.8 to 0.9 µs more, against a bar of 0.25 for building summaries. My guess, not traced, is that they were still summarizing the history, which had been filled in a minute before. So these runs don't show what a settled cluster does.
+
