@@ -95,3 +95,35 @@ The other four had no wrong answer, in the total, 775 to 892 positions and the r
 - **Its alerts were slow in the first 10 measured seconds,** with a p99 of 4.65 and 1.46 s, where c1638c7 had 52 and 73 ms. Afterwards they had 28 to 154 ms.
 - **The cost in all is the same.** Query nodes took 0.6 to 1.4 µs less, and compactors 0.8 to 0.9 µs more, against a bar of 0.25 for building summaries. My guess, not traced, is that they were still summarizing the history, which had been filled in a minute before. So these runs don't show what a settled cluster does.
 
+
+## `steady`, c38e6cc6 against c1638c7
+
+**The bar of 1.35 times the events per CPU-second is missed: by the medians the new build gives 0.87 times.** It held every limit in three runs of three.
+
+```sh
+timeout -k 20 250 standard --binary BUILD --seed 7301 --rate 800k --warmup 60s --duration 60s --dense 2m --history 10M --check-for 3s --cores 0-7 --gen-cores 16-31 --fill-cores 0-31
+```
+
+For lack of time **this is not the reference run,** which has `--dense 5m --warmup 90s`. Alerts' windows were only 76 to 84% full, and panels' 11 to 12%. Both builds still had the end of their cold start in the measured minute, and c1638c7 gave less than its usual 245k to 261k.
+
+| Build | Events per CPU-second | Query, ingest, blob, compactor, log (µs) | Alert p99, all / ten largest | Panel p99, likewise | Long panel p99 | Acknowledgement p99 | Limits missed | Refused in the warm-up | The warm-up's 1,262 first showings within 250 ms | Peak memory | Stolen |
+| --- | --: | --- | --- | --- | --- | --- | --: | --: | --: | --- | --: |
+| c1638c7 | 186k | 2.53, 1.47, 0.56, 0.45, 0.31 | 99 / **134** ms | 95 / 120 ms | 98 ms | 345 ms | 1 | 87 | 28% | 24.5 GB | 39 s |
+| New | 187k | 2.13, 1.46, 0.55, 0.87, 0.29 | 28 / 29 ms | 69 / 76 ms | 69 ms | 375 ms | 0 | 1 | 42% | 22.7 GB | 26 s |
+| c1638c7 | 215k | 2.11, 1.35, 0.46, 0.40, 0.27 | 29 / 29 ms | 47 / 63 ms | 43 ms | 305 ms | 0 | 0 | 53% | 24.0 GB | 7 s |
+| New | 207k | 1.88, 1.31, 0.50, 0.81, 0.26 | 32 / 30 ms | 94 / 89 ms | 96 ms | 355 ms | 0 | 0 | 39% | 22.4 GB | 7 s |
+| c1638c7 | 224k | 2.03, 1.30, 0.45, 0.39, 0.26 | 23 / 32 ms | 40 / 58 ms | 40 ms | 305 ms | 0 | 0 | 45% | 23.2 GB | 16 s |
+| New | 188k | 2.19, 1.38, 0.56, 0.86, 0.30 | 54 / 42 ms | 118 / 88 ms | 97 ms | 380 ms | 0 | 0 | 24% | 23.3 GB | 22 s |
+
+No answer was wrong, in all totals, over 17,000 positions and the rows of 154 to 226 answers a run. Every level held, and there was no election. Retention took 0.05 to 0.06 µs.
+
+| Bar | Result | |
+| --- | --- | --- |
+| 1.35 times the events, or 2.9 µs | 0.87 times, and 5.3 µs. The pairs give 1.01, 0.96 and 0.84. The new median is within c1638c7's range, so a loss is likely but not shown | **Missed** |
+| Every limit, in three runs of three | Held, on these thinner windows | Met here |
+| No query refused after the first 10 s | One long panel, between the 10th and 20th second of one run | **Missed** once |
+| 1.9 µs over the write path, without summaries | Ingest, blob and log nodes alone take 2.1 to 2.3, as with c1638c7 | **Missed** |
+| 0.25 µs to build summaries | Compactors take 0.41 to 0.47 more than c1638c7's in each pair. That was not profiled, and may include summarizing the history | **Missed** |
+| 0.75 µs in query nodes | 1.88 to 2.19, against 2.03 to 2.53 | **Missed** |
+
+Acknowledgements' p99 rose by 30 to 75 ms in each pair. In the last two pairs the panels' p99 was two to three times c1638c7's.
