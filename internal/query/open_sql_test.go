@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/lanternwatch/shardlog/internal/relational"
+	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 func TestAnEventAsJSONHasItsObjects(t *testing.T) {
@@ -139,4 +140,12 @@ func TestATestForNullIsRefusedIfTwoTablesCouldBeMeant(t *testing.T) {
 			t.Errorf("%s: %v", tested, err)
 		}
 	}
+}
+
+func TestALateralSubquerySeesAnObjectWhoseFieldHasHeldText(t *testing.T) {
+	isolate.ExpectFailure(t, "DIA4", isolate.Limits{}, func(t *testing.T) {
+		c := newCluster(t, 1, 1)
+		c.sendEvents(fields{"n": int64(1), "u.id": int64(7)}, fields{"n": int64(2), "u": "text"})
+		c.expect("SELECT x FROM d t, LATERAL (SELECT t.u->>'id' AS x LIMIT 1) l WHERE t.n = 1", "[[7]]")
+	})
 }

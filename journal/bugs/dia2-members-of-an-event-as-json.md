@@ -20,3 +20,5 @@
 **Found on the way.** `to_jsonb(t)` of an outer query's table, as in `EXISTS (SELECT … FROM jsonb_each(to_jsonb(t)))`, was taken for a field `t`, and was NULL with a warning. It is now the row. So was that of a subquery in an outer join with a dataset, which is now refused as it is without one.
 
 **An outer query's object.** `t.u->>'id'` in a `LATERAL` subquery that stays one, or two subqueries down, was NULL with a warning, and `t.u IS NULL` was true in any. Nothing is pushed into a scan from an inner query, so the binder now gives such a path or test to the outer scan (`TestAnInnerQuerySeesAnOuterQuerysObject`). From a `LATERAL` subquery it moves a path only if the field has held nothing but objects, since the scan would warn of values that a guard leaves out.
+
+**That rest is open, as DIA4.** `TestALateralSubquerySeesAnObjectWhoseFieldHasHeldText` is expected to fail.
