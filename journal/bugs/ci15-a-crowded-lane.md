@@ -25,13 +25,13 @@ The wasted scans are shown by the new test. That they caused the timeouts is lik
 ## The lane
 
 After the first two rows I blamed the crowding alone, and gave the lane 21 clusters on 13 cores. Another model found that this made the failed test easier, with no cause shown. It was right, and the third row led to the cause.
-So the lane `race-starved` now runs both tests on the share that they had, a third of a core, three times over. A third model found that as strict for them. It is not shown to fail without the fix, and its first run passed in 680 s. The other tests keep the roomier lane, since a share that depends on which tests happen to meet fails them by chance.
+So the lane `race-starved` now runs both tests on the share that they had, a third of a core, three times over. A third model found that as strict for them. It is not shown to fail without the fix, and its first run passed in 680 s. That model also found the lane's other tests easier, so `race-cluster` is back at 27 clusters on 9 cores. The fixes have passed a whole run of CI only with the roomier lane.
 
 **Left.** A statement that lists a dataset's fields still notes its held snapshot's definitions for the whole node, which costs other queries a second try.
 
 ## The order of the lanes
 
-A search chose the order, with each of these times varied by up to 12%. It ends at 1,820 s in the model, and no order can beat 1,741 s.
+A search chose the order while that lane had 13 cores, with each of these times varied by up to 12%. It ends at 1,820 s in the model, and no order can beat 1,741 s.
 
 | Lane | Cores | Seconds | Lane | Cores | Seconds |
 | --- | --- | --- | --- | --- | --- |

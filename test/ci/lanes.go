@@ -30,7 +30,7 @@ var lanes = []lane{
 		about: "go test ./..."},
 	{name: "race", cores: 8, steps: raceOthers,
 		about: "the other packages, with the race detector"},
-	{name: "race-cluster", cores: 13, steps: raceClusters, needs: []program{shardlogRace, versitygw},
+	{name: "race-cluster", cores: 9, steps: raceClusters, needs: []program{shardlogRace, versitygw},
 		about: "the packages under test/, with the race detector"},
 	{name: "sim", cores: 4, steps: simulate,
 		about: "the log's simulator on more seeds, and its planted bugs"},
@@ -150,11 +150,11 @@ func raceChecker(s setting) []step {
 	return []step{s.goTest(len(s.cores), "-race", checker).with(shardlogRace.forHarness(s))}
 }
 
-// Each test starts a cluster, and many wait for it to do something in time. By default go test would run
-// as many packages as there are cores, and as many tests of each, so the clusters would starve each other.
+// Each package's tests use every core, and many wait for a cluster to do something
+// in time. With go test's default of one package for each core, they starve each other.
 func raceClusters(s setting) []step {
 	clusters, _ := racePackages(s.tree)
-	return []step{s.goTest(len(s.cores)/4, append([]string{"-race", "-parallel=7"}, clusters...)...).with(shardlogRace.forHarness(s))}
+	return []step{s.goTest(len(s.cores)/3, append([]string{"-race"}, clusters...)...).with(shardlogRace.forHarness(s))}
 }
 
 // Work that a statement wastes shows as a timeout only when processors are short. So three copies
