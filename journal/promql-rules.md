@@ -27,7 +27,7 @@ Odd characters first just became `_`. `variants` showed that names in other scri
 
 ## `keep_firing_for`
 
-The log could record when a row went. That is two records for each flap, which is just what this setting is for, and a new field in the state. The evaluator counts in memory instead, as Prometheus does. A takeover counts afresh, so an alert may end late but not early.
+At first the evaluator counted in memory, as Prometheus does, to spare two records for each flap. A takeover then counted afresh, and alerts ended late. The log now has the time ([KFF1](bugs/kff1-keep-firing-for-began-again.md)).
 
 Erasure took "an answer since the delete" to mean that no alert rests on deleted events, which a kept alert makes false. An answer now vouches only as far back as its kept alerts were last seen, and an erasure that is due ends them.
 

@@ -129,7 +129,7 @@ func TestAnAlertIsNotKeptPastAnErasureOrALimit(t *testing.T) {
 		want      string
 	}{{0, 5, "2 10"}, {15, 5, "1 20"}, {20, 5, "0 30"}, {0, 1, "1 10"}} {
 		answer := &wholeAnswer{now: 30}
-		s.keepFiring(answer, nil, before, c.seenAfter, c.maxAlerts)
+		s.keepFiring(answer, before, watch{seenAfter: c.seenAfter}, c.maxAlerts)
 		if got := fmt.Sprint(len(answer.alerts), int64(answer.confirmed())); got != c.want {
 			t.Errorf("%+v: got %s", c, got)
 		}

@@ -34,7 +34,6 @@ type Replay struct {
 	machine  rules.Machine
 	rule     *rules.Rule
 	now      logtypes.Time
-	latest   *wholeAnswer
 }
 
 // pastAnswer is what a rule would have seen at one time, or why it would have been unknown.
@@ -120,10 +119,10 @@ func (r *Replay) takeIn(past pastAnswer) {
 	r.Evaluations++
 	record := &rules.Evaluation{Version: r.rule.Version, Now: past.now, KeepUndelivered: true, MaxBytes: uint64(r.Limits.Get(quota.AlertStateBytes))}
 	if past.unknown != nil {
-		record.Error, r.latest = describe(past.unknown), nil
+		record.Error = describe(past.unknown)
 	} else {
-		r.schedule.keepFiring(&past.wholeAnswer, r.latest, r.rule.Alerts, 0, int(r.Limits.Get(quota.AlertsPerRule)))
-		r.latest = &past.wholeAnswer
+		r.schedule.keepFiring(&past.wholeAnswer, r.rule.Alerts, watch{answered: r.rule.Now, hasGap: r.rule.Error != ""}, int(r.Limits.Get(quota.AlertsPerRule)))
+		record.Kept = past.kept
 		record.Set, record.Gone = Transition(r.rule.Alerts, past.alerts, past.now, r.schedule.hold, r.rule.Error != "")
 		r.Warnings = append(r.Warnings, past.warnings...)
 	}

@@ -95,8 +95,8 @@ type wholeAnswer struct {
 	positions []rules.ShardPosition
 	alerts    []rules.Alert
 	warnings  []string
-	// kept has those of the alerts that only keep_firing_for keeps, by their labels.
-	kept map[string]lapse
+	// kept has those of the alerts that only keep_firing_for keeps, as rules.Evaluation has them.
+	kept []rules.Alert
 	// checked is when it was found to follow no gap. The next gap counts from there, and not from
 	// the end of the evaluation, which would hide any pause of the node in between.
 	checked time.Time
@@ -409,7 +409,10 @@ func (r *runner) evaluate(rule *rules.Rule, s *schedule, roundsWhenDue uint64) (
 	peers := r.directory.peerStatus()
 	r.mu.Lock()
 	gap, restart, silences := r.gap(s, peers), r.unwatched || rule.Error != "", r.silencesInForce()
-	previous, seenAfter := r.latest, r.keepsSeenAfter
+	watched := watch{answered: rule.Now, hasGap: restart, seenAfter: r.keepsSeenAfter}
+	if r.latest != nil {
+		watched.answered = max(rule.Now, r.latest.now)
+	}
 	r.mu.Unlock()
 	switch {
 	case !peers.current:
@@ -419,13 +422,13 @@ func (r *runner) evaluate(rule *rules.Rule, s *schedule, roundsWhenDue uint64) (
 		return nil, cmp.Or(r.recordUnknown(rule, s, gap), errSuperseded)
 	}
 
-	s.keepFiring(answer, previous, rule.Alerts, seenAfter, maxAlerts)
+	s.keepFiring(answer, rule.Alerts, watched, maxAlerts)
 	record := r.newRecord(rule, s, now, timeout)
 	record.Positions, record.MaxBytes = answer.positions, uint64(tenant.Limits.Get(quota.AlertStateBytes))
 	record.Set, record.Gone = Transition(rule.Alerts, answer.alerts, now, s.hold, restart)
-	record.Set = withReleased(record.Set, rule, answer, silences)
+	record.Set, record.Kept = withReleased(record.Set, rule, answer, silences), answer.kept
 	lacksStart := func(a rules.Alert) bool { return a.Firing && a.Start == 0 && e.isAtV4() } // it fired at version 3
-	if len(record.Set)+len(record.Gone) == 0 && rule.Error == "" && !slices.ContainsFunc(rule.Alerts, lacksStart) {
+	if len(record.Set)+len(record.Gone) == 0 && rule.Error == "" && !slices.ContainsFunc(rule.Alerts, lacksStart) && !slices.ContainsFunc(rule.Alerts, answer.changesLapse) {
 		return answer, nil
 	}
 	if err := checkCapacityForAlerts(r.ctx, e.cfg.Log, r.directory.shard, record); err != nil {

@@ -145,6 +145,7 @@ func (r *PutRule) judge(m *Machine, at Entry) Outcome {
 			if !a.Firing && r.Resumed != 0 {
 				rule.Alerts[i].Since = r.Resumed
 			}
+			rule.Alerts[i].Lapse.Since = 0
 		}
 		added := rule.retarget(r.Addresses, r.KeepsEnds)
 		if r.TellsTargets && len(added) > 0 {
@@ -315,6 +316,9 @@ func (r *Evaluation) judgeAnswer(
 		if a.Firing && r.NextOutage != 0 {
 			alerts[i].Start = a.Started()
 		}
+		if !r.OnlyValues {
+			alerts[i].Lapse = LapseOf(r.Kept, a.Labels)
+		}
 	}
 	next.Error, next.UnknownSilenced, next.UnknownUntold, next.Now, next.Positions, next.Alerts = "", false, 0, r.Now, r.Positions, alerts
 	return Applied
@@ -338,6 +342,14 @@ func goesBack(last, next []ShardPosition) bool {
 // FindAlert looks for labels in a list that is ordered by them.
 func FindAlert(alerts []Alert, labels string) (int, bool) {
 	return slices.BinarySearchFunc(alerts, labels, func(a Alert, labels string) int { return cmp.Compare(a.Labels, labels) })
+}
+
+// LapseOf returns that of an alert in such a list, or zero.
+func LapseOf(alerts []Alert, labels string) Lapse {
+	if i, found := FindAlert(alerts, labels); found {
+		return alerts[i].Lapse
+	}
+	return Lapse{}
 }
 
 // ApplyTo returns the alerts after an evaluation, and the changes that this makes. The

@@ -32,6 +32,7 @@ const (
 	tagUnverified     codec.Tag = 208
 	tagUnresolved     codec.Tag = 209
 	tagPurgeKeepsEnds codec.Tag = 210
+	tagKept           codec.Tag = 233
 )
 
 func (r *PutRule) Code(c *codec.Codec, call []codec.Section) {
@@ -65,7 +66,8 @@ func (r *Evaluation) Code(c *codec.Codec, _ []codec.Section) {
 		codec.FlagSection(tagUnverified, &r.Unverified),
 		codec.Optional(tagOutage, r.Outage != 0, func(c *codec.Codec) { codec.Number(c, &r.Outage) }),
 		codec.FlagSection(tagMuted, &r.Muted), codec.FlagSection(tagCapsBacklogs, &r.CapsBacklogs),
-		codec.FlagSection(tagErasure, &r.Erasure), codec.FlagSection(tagOnlyValues, &r.OnlyValues))
+		codec.FlagSection(tagErasure, &r.Erasure), codec.FlagSection(tagOnlyValues, &r.OnlyValues),
+		codec.Optional(tagKept, len(r.Kept) > 0, func(c *codec.Codec) { codeAlerts(c, &r.Kept) }))
 	c.Require(!r.Erasure || len(r.Error)+len(r.Positions)+len(r.Set) == 0)
 	c.Require(slices.IsSorted(r.Gone))
 	c.Require(r.Error == "" || len(r.Positions)+len(r.Set)+len(r.Gone) == 0)
@@ -137,8 +139,8 @@ func codeAlerts(c *codec.Codec, alerts *[]Alert) {
 		c.Text(&a.Labels)
 		c.Text(&a.Values)
 		codec.Signed(c, &a.Since)
-		hasLatest, hasUntold, hasStart := a.Latest != "", a.Untold != 0, a.Start != 0
-		codeFlags(c, &a.Firing, &a.Silenced, &hasLatest, &hasUntold, &hasStart)
+		hasLatest, hasUntold, hasStart, hasLapse := a.Latest != "", a.Untold != 0, a.Start != 0, a.Lapse != Lapse{}
+		codeFlags(c, &a.Firing, &a.Silenced, &hasLatest, &hasUntold, &hasStart, &hasLapse)
 		if hasLatest {
 			c.Text(&a.Latest)
 		}
@@ -147,6 +149,10 @@ func codeAlerts(c *codec.Codec, alerts *[]Alert) {
 		}
 		if hasStart {
 			codec.Signed(c, &a.Start)
+		}
+		if hasLapse {
+			codec.Signed(c, &a.Lapse.Since)
+			codec.Signed(c, &a.Lapse.LastSeen)
 		}
 	})
 	for i := 1; c.Decoding() && i < len(*alerts); i++ {

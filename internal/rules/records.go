@@ -89,6 +89,8 @@ type Evaluation struct {
 	NextOutage uint64
 	// Unverified, beside Erasure, says that the events of those alerts may remain.
 	Unverified bool
+	// Kept has the Labels and the Lapse of all alerts that an answer leaves firing without their rows. It is ordered by labels.
+	Kept []Alert
 }
 
 // Delivered says that an address has taken a rule's changes up to Seq. Numbers are

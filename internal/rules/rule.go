@@ -87,6 +87,16 @@ type Alert struct {
 	Untold logtypes.Position
 	// Start, from cluster version 4, is the Since at which it began to fire. PagerDuty knows it by that, so no rewind moves it.
 	Start logtypes.Time
+	// Lapse, from cluster version 4, is set while it fires without its row.
+	Lapse Lapse
+}
+
+// A Lapse is the stretch for which a firing alert has been in no answer.
+type Lapse struct {
+	// Since is the now() from which keep_firing_for counts. An edit of the rule makes it zero, and the next answer then sets it.
+	Since logtypes.Time
+	// LastSeen is the now() of the last answer that is known to have had the row.
+	LastSeen logtypes.Time
 }
 
 // Started returns the time by which targets know an alert that fires.

@@ -161,6 +161,7 @@ package shard
 //   - 208, in Evaluation: Empty. Beside 224, it says that the alerts' events may remain.
 //   - 209, in Delivered: The 16-byte keys of the resolves that PagerDuty is still owed.
 //   - 210, in PurgeTenant: Empty. Deleted rules stay for the repeats and resolves that they owe.
+//   - 233, in Evaluation, from version 4: The alerts that go on firing without their rows, with only their labels and lapses.
 //   - 102, in Salvage, from version 3 as are the next five: Nothing. The datasets keep their retired deletes.
 //   - 150, in Data; snapshot, from version 4: Nothing, and it says that this version is active; the position of
 //     the first record that said so. The record NoteFinalized (101) has no fields, and says the same.
@@ -262,6 +263,7 @@ package shard
 // flag 16 is followed by the position that added it, and 32 by the keys of its resolves. A change whose state has 8 added ends
 // with the mark of the targets that it is for. A set's flag 4 is tag 208. A rule's flag 8 in an answer, or 4 in section 120, is
 // followed by the mark of its being unknown, the name of its next outage, and the count of its roll calls and their answers.
+// An alert's flag 32 is followed by its lapse: the time from which keep_firing_for counts, and the time when its row was last seen.
 //
 // From cluster version 4, a block of samples has 256 added to its level, wherever that is written. Its series, and its least
 // and greatest keys, then follow.

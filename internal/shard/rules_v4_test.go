@@ -82,3 +82,26 @@ func TestARollbackLeavesWhatFiresUntold(t *testing.T) {
 		})
 	}
 }
+
+func TestStoredHistoryOfALapse(t *testing.T) {
+	h := newRuleHistory(t, hook)
+	wantLapse := func(want rules.Lapse) {
+		t.Helper()
+		if alerts := h.read().Rule.Alerts; alerts[0].Lapse != want || alerts[1].Lapse != (rules.Lapse{}) {
+			t.Errorf("the alerts are %+v, want the first with %+v", alerts, want)
+		}
+	}
+	h.add(h.shard, Applied, h.evaluationAtV4("a b", ""))
+	keeping := h.evaluationAtV4("", "")
+	keeping.Kept = []rules.Alert{{Labels: h.read().Rule.Alerts[0].Labels, Lapse: rules.Lapse{Since: 5, LastSeen: 3}}}
+	h.add(h.shard, Applied, keeping)
+	wantLapse(rules.Lapse{Since: 5, LastSeen: 3})
+	h.add(h.shard, Applied, &Mark{})
+	h.pinState("rules-lapse", h.shard)
+
+	h.put(Applied, "v2")
+	wantLapse(rules.Lapse{LastSeen: 3})
+	h.add(h.shard, Applied, h.evaluationAtV4("", ""))
+	wantLapse(rules.Lapse{})
+	fixture.Lines(t, "rules-lapse.history", h.lines)
+}
