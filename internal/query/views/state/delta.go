@@ -78,6 +78,10 @@ func (d *Draft) Delta(snapshots []scan.Snapshot, changes map[logtypes.Shard][]Ch
 		}
 		after.Deletes = append(slices.Clip(after.Deletes), delta.deletes[i]...)
 	}
+	// A sample's repeats count in no answer, and merges drop them without a trace. So no state may ever have had one.
+	if scan.HasSamples(snapshots) || slices.ContainsFunc(delta.blocks, func(p scan.Part) bool { return p.Block.IsSamples() }) {
+		return nil, fmt.Errorf("%w: the dataset has samples", ErrLostTrack)
+	}
 	if known < len(old.snapshots) {
 		return nil, fmt.Errorf("%w: a shard has left the set", ErrLostTrack)
 	}
