@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/lanternwatch/shardlog/internal/relational"
-	"github.com/lanternwatch/shardlog/test/isolate"
+	"github.com/lanternwatch/shardlog/internal/sql"
 )
 
 func TestAnEventAsJSONHasItsObjects(t *testing.T) {
@@ -142,10 +142,68 @@ func TestATestForNullIsRefusedIfTwoTablesCouldBeMeant(t *testing.T) {
 	}
 }
 
+// DIA4. A plain scan says what each expression gives for each event, and whether it warns.
 func TestALateralSubquerySeesAnObjectWhoseFieldHasHeldText(t *testing.T) {
-	isolate.ExpectFailure(t, "DIA4", isolate.Limits{}, func(t *testing.T) {
-		c := newCluster(t, 1, 1)
-		c.sendEvents(fields{"n": int64(1), "u.id": int64(7)}, fields{"n": int64(2), "u": "text"})
-		c.expect("SELECT x FROM d t, LATERAL (SELECT t.u->>'id' AS x LIMIT 1) l WHERE t.n = 1", "[[7]]")
-	})
+	c := newCluster(t, 1, 1)
+	events := []fields{
+		{"u.id": int64(7), "u.name": "Al", "u.home.zip.code": "0150", "w.id": int64(7), "o.id": int64(7)}, {"u": "text", "o.id": int64(7), "w.id": int64(7)},
+		{"u": `{"id": 8, "home": {"zip.code": "x"}}`, "w": `{"id": 8}`}, {"u": int64(5)}, {}, {"u.other": true, "w": "text"},
+	}
+	for i := range events {
+		events[i]["n"], events[i]["k"] = int64(i), "id"
+	}
+	c.sendEvents(events...)
+	c.expect("SELECT x FROM d t, LATERAL (SELECT t.u->>'id' AS x LIMIT 1) l WHERE t.n = 0", "[[7]]")
+	for _, inner := range []string{
+		"t.u->>'id'", "t.u->'home'->>'zip.code'", "t.u#>>'{home,zip,code}'", "t.u ? 'id'", "t.u::jsonb", "to_jsonb(t.u)", "t.u->>t.k", "t.u['id']",
+		"(t.u->>'name')::jsonb", "(t.u->>'name')->>'x'", "jsonb_typeof(t.u)", "jsonb_build_array(t.u)", "t.u @> t.w", "t.o @> t.u", "t.u @> t.o", "t.u::jsonb - 'home'",
+		"t.u->'home' ? 'zip.code'", `t.u->'home' @> '{"zip.code": "0150"}'`, "jsonb_extract_path_text(t.u->'home', 'zip.code')", "t.u->'home'->'zip'->>'code'",
+		"try(t.u->>'id')", "CASE WHEN t.n = 0 THEN t.u->>'id' END", "typeof(t.u)", "t.u IS NULL",
+	} {
+		for n := range events {
+			want, err := c.try(Request{SQL: fmt.Sprintf("SELECT %s FROM d t WHERE t.n = %d", inner, n)})
+			c.must(err)
+			for _, shape := range []string{
+				"d t, LATERAL (SELECT $ AS x WHERE t.n = # LIMIT 1) l",
+				"d t, LATERAL (SELECT (array_agg(1))[1], $ AS x FROM d b WHERE b.n = t.n) l WHERE t.n = #",
+				"d o LEFT JOIN d t ON t.n = o.n, LATERAL (SELECT $ AS x WHERE t.n = # LIMIT 1) l",
+			} {
+				text := "SELECT x FROM " + strings.Replace(strings.Replace(shape, "#", fmt.Sprint(n), 1), "$", inner, 1)
+				if got := c.expect(text, fmt.Sprint(want.Rows)); (sql.RuleRefusal(got.Warnings) == nil) != (sql.RuleRefusal(want.Warnings) == nil) {
+					t.Errorf("%s warns %q, and a scan %q", text, got.Warnings, want.Warnings)
+				}
+			}
+		}
+	}
+}
+
+// The rows are PostgreSQL's.
+func TestARowIsNullIfAllItsValuesAre(t *testing.T) {
+	c := newCluster(t, 1, 1)
+	c.sendEvents(fields{"n": int64(1), "a": int64(1), "u.id": int64(7)}, fields{"n": int64(2), "u.id": int64(7)}, fields{"n": int64(3)})
+	for test, rows := range map[string]string{
+		"(a, u) IS NULL": "[[false] [false] [true]]", "(a, u) IS NOT NULL": "[[true] [false] [false]]",
+		"NOT (a, u) IS NULL": "[[true] [true] [false]]", "ROW(u) IS NULL": "[[false] [false] [true]]",
+		"(NULL, a + 1) IS NULL": "[[false] [true] [true]]", "(SELECT (t.a, t.u) IS NULL)": "[[false] [false] [true]]",
+		"((a, u), a) IS NULL": "", "ROW() IS NULL": "",
+	} {
+		text := "SELECT " + test + " FROM d t ORDER BY n"
+		if rows != "" {
+			c.expect(text, rows)
+		} else if a, err := c.try(Request{SQL: text}); err == nil {
+			t.Errorf("%s is not supported, and gave %v with the warnings %q", test, a.Rows, a.Warnings)
+		}
+	}
+	c.expect("SELECT n FROM d WHERE (a, u) IS NULL", "[[3]]")
+	c.expect("SELECT n FROM d GROUP BY n HAVING (max(a), n) IS NOT NULL", "[[1]]")
+	c.expect("SELECT x.n FROM d x LEFT JOIN d y ON y.n = x.n + 1 WHERE (y.a, y.u) IS NULL ORDER BY 1", "[[2] [3]]")
+	const joined = "SELECT x.n FROM d x LEFT JOIN d y ON y.n = x.n + 1 WHERE "
+	for _, test := range []string{"y IS NULL", "y.* IS NULL", "(y, y.a) IS NULL", "(SELECT y IS NULL)"} {
+		c.expect(joined+test, "[[3]]")
+	}
+	for _, text := range []string{joined + "y IS NOT NULL", "SELECT x.n FROM d x LEFT JOIN (SELECT 1 AS n) y USING (n) WHERE y IS NULL"} {
+		if a, err := c.try(Request{SQL: text}); err == nil {
+			t.Errorf("%s is not supported, and gave %v with the warnings %q", text, a.Rows, a.Warnings)
+		}
+	}
 }

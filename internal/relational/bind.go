@@ -55,11 +55,13 @@ type binder struct {
 	underGroupingSets bool
 	// ownColumns numbers the nodes that keepApart has made.
 	ownColumns map[*pg.Node]int
+	// lateralPaths has the path that each result of inLateralScan stands for.
+	lateralPaths map[*pg.Node]*pg.Node
 }
 
 func newBinder(x *execution) *binder {
 	b := &binder{execution: x, datasets: map[string]bool{}, ownColumns: map[*pg.Node]int{}, names: x.Statement, recursions: map[*pg.CommonTableExpr]*recursion{},
-		visible: map[*parse.Scope]namespace{}, subqueries: map[*pg.SubLink]*subquery{}}
+		visible: map[*parse.Scope]namespace{}, subqueries: map[*pg.SubLink]*subquery{}, lateralPaths: map[*pg.Node]*pg.Node{}}
 	b.planning = sql.NewPlanningMeter(x.ctx, x.reserve)
 	b.compiler = bind.NewRowCompiler(b.planning, x.Now, x.Params, func(n *pg.Node) *sql.Expr { return b.variableOf(n).slot }, b.typeForLiteral, b.filledFrom)
 	b.compiler.SetOptions(x.Options)

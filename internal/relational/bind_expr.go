@@ -104,7 +104,15 @@ func (c clause) expr(node *pg.Node) *pg.Node {
 
 // nullTest binds IS NULL or IS NOT NULL of one value.
 func (c clause) nullTest(test *pg.Node) *pg.Node {
-	if ref := test.GetNullTest().Arg.GetColumnRef(); ref != nil && !c.aliases && c.variableOf(c.reference(c.scope, ref, true)) != c.variableOf(c.reference(c.scope, ref, false)) {
+	arg := test.GetNullTest().Arg
+	if r, _ := c.wholeRow(arg); r != nil && (!c.aliases || c.selection.alias(c.names.Name(arg.GetColumnRef())) == nil) {
+		// All of an event's fields are NULL just where an outer join found none. Nothing says which must be there for IS NOT NULL.
+		if !r.isDataset() || test.GetNullTest().Nulltesttype != pg.NullTestType_IS_NULL {
+			refuseWholeRow(r.name)
+		}
+		return mapChildren(test, c.anyEvent)
+	}
+	if ref := arg.GetColumnRef(); ref != nil && !c.aliases && c.variableOf(c.reference(c.scope, ref, true)) != c.variableOf(c.reference(c.scope, ref, false)) {
 		refuseAmbiguous(c.columnName(ref)) // One table's object could be meant as well as another's field.
 	}
 	return c.withOuterObject(mapChildren(test, c.expr))

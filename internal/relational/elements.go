@@ -346,24 +346,39 @@ func (c clause) isOuter(v *variable) bool {
 }
 
 // inLateralScan has the dataset to the left of a LATERAL subquery read its own object, since nothing is pushed into a scan from inside one.
-// That is done for every event, whatever guards it. So a path is moved only if its field has held nothing else, and thus can't warn.
+// The scan does that for every event, whatever guards it, so it must not warn of a field's other values. Where it finds
+// nothing, the subquery reads the plain value for itself, and so warns of just those that reach it.
 func (c clause) inLateralScan(node *pg.Node) *pg.Node {
 	var from *table
-	mayMove := true
-	path := c.rewrite(node, func(n *pg.Node) *pg.Node {
+	mayMove, hasObjects, hasValues := true, false, false
+	path := c.rewrite(c.rewrite(node, func(n *pg.Node) *pg.Node { return c.lateralPaths[n] }), func(n *pg.Node) *pg.Node {
 		v := c.variableOf(n)
 		if v == nil {
 			return nil
 		}
-		mayMove = mayMove && v.table != nil && (from == nil || from == v.table) && c.isOuter(v) &&
-			(v.def != nil || c.holdsSomeObjects(v.slot) && (isTypeTest(node) || c.holdsOnlyObjects(v.slot)))
+		mayMove = mayMove && v.table != nil && (from == nil || from == v.table) && c.isOuter(v)
+		hasObjects, hasValues = hasObjects || v.def != nil || c.holdsSomeObjects(v.slot), hasValues || v.def == nil && !c.holdsOnlyObjects(v.slot)
 		from = v.table
 		return cmp.Or(v.def, n)
 	})
-	if !mayMove || from == nil || !c.isObjectPath(path) && !c.isTypeOfField(path) {
+	if !mayMove || !hasObjects || !c.isObjectPath(path) && !c.isTypeOfField(path) {
 		return node
 	}
-	return c.tableVariable(from, path).node
+	if !hasValues || isTypeTest(path) {
+		return c.tableVariable(from, path).node
+	}
+	quietly := func(n *pg.Node) *pg.Node { return c.tableVariable(from, functionNode(bind.TryFunction, n)).node }
+	read := coalesceNode(quietly(path), c.rewrite(node, func(n *pg.Node) *pg.Node {
+		switch {
+		case !c.isField(n):
+			return nil
+		case c.holdsOnlyObjects(c.typed(n)):
+			return quietly(functionNode("to_jsonb", n))
+		}
+		return quietly(n)
+	}))
+	c.lateralPaths[read] = path
+	return read
 }
 
 // withOuterObject lets a test for NULL see an outer query's object.

@@ -12,6 +12,9 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [B2](b2-window-past-retention.md) | A window longer than the retention drew no warning | wrong answer | fixed |
 | [BOR1](bor1-a-view-borrows-another-order.md) | A view borrowed panes from one that orders strings otherwise, in no release | wrong answer | fixed |
 | [POU1](pou1-a-slice-loses-parts-of-a-block.md) | A slice that was made from summaries lost or doubled parts of a block, in no release | wrong answer | fixed |
+| [SMP1](smp1-a-view-counts-repeated-samples.md) | A view that began before its dataset had samples counted their repeats, in no release | wrong answer | fixed |
+| [KFF1](kff1-keep-firing-for-began-again.md) | `keep_firing_for` began again when its rule moved, in no release | wrong answer | fixed |
+| [ROW1](row1-a-table-tested-for-null.md) | `LEFT JOIN b … WHERE b IS NULL` kept every row | wrong answer | fixed |
 | [CUT1](cut1-a-shortened-segment-drops-damaged-copies.md) | A restart drops the damaged copies in a shortened segment | lost data | fixed |
 | [DIA1](dia1-a-repeat-in-a-later-dialect.md) | A repeat by positions was read in a later dialect | lost data | fixed |
 | [DIA2](dia2-members-of-an-event-as-json.md) | `to_jsonb(t)->'u'->>'id'` was NULL, with no warning | wrong answer | fixed |

@@ -19,6 +19,6 @@
 
 **Found on the way.** `to_jsonb(t)` of an outer query's table, as in `EXISTS (SELECT … FROM jsonb_each(to_jsonb(t)))`, was taken for a field `t`, and was NULL with a warning. It is now the row. So was that of a subquery in an outer join with a dataset, which is now refused as it is without one.
 
-**An outer query's object.** `t.u->>'id'` in a `LATERAL` subquery that stays one, or two subqueries down, was NULL with a warning, and `t.u IS NULL` was true in any. Nothing is pushed into a scan from an inner query, so the binder now gives such a path or test to the outer scan (`TestAnInnerQuerySeesAnOuterQuerysObject`). From a `LATERAL` subquery it moves a path only if the field has held nothing but objects, since the scan would warn of values that a guard leaves out.
+**An outer query's object.** `t.u->>'id'` in a `LATERAL` subquery that stays one, or two subqueries down, was NULL with a warning, and `t.u IS NULL` was true in any. Nothing is pushed into a scan from an inner query, so the binder now gives such a path or test to the outer scan (`TestAnInnerQuerySeesAnOuterQuerysObject`).
 
-**That rest is open, as DIA4.** `TestALateralSubquerySeesAnObjectWhoseFieldHasHeldText` is expected to fail.
+**DIA4** was the rest of that: a path was not moved out of a `LATERAL` subquery if its field had also held other values, since the scan would have warned of values that a guard leaves out. The scan now reads it under `try`. Where that gives NULL, the subquery evaluates the path on the field's plain value, only for its warning. `TestALateralSubquerySeesAnObjectWhoseFieldHasHeldText` compares rows and warnings with a plain scan's. `try` alone would have let a rule decide on values that it could not read.
