@@ -40,10 +40,11 @@ var (
 	only          = flag.String("only", "", "a part of the names of the queries to ask")
 	queues        = flag.Int("queues", 8, "requests under way, as the shards of a Prometheus's remote write")
 	batch         = flag.Int("batch", 2000, "samples in a request")
+	profiles      = flag.String("profiles", "", "a folder for the nodes' CPU profiles: of the history, the live samples and the queries")
 	seed          = flag.Uint64("seed", rand.Uint64N(1e6), "of the names and values; new in each run")
 )
 
-const idleTime = 3 * time.Second
+const idleTime, profileTime = 3 * time.Second, 10 * time.Second
 
 func main() {
 	flag.Parse()
@@ -92,6 +93,7 @@ func measure(ctx context.Context, system string, expected []answer) (_ []answer,
 	idle, _ := r.costOf("", func() error { cluster.Sleep(ctx.Done(), time.Now().Add(idleTime)); return nil })
 	fmt.Printf("  idle     %.3f cores, which the next two lines include\n", idle)
 	rounds := int(*history / scrapeEvery)
+	r.profile(ctx, "history", profileTime)
 	if _, err := r.costOf("history", func() error { return r.fill(ctx, rounds) }); err != nil {
 		return nil, err
 	}
@@ -208,6 +210,7 @@ func (r *run) whileLive(ctx context.Context, round int, expected []answer) (answ
 		}
 		stop()
 	}()
+	r.profile(ctx, "live", *live-time.Second)
 	busyCores, _ := r.costOf("live", func() error { cluster.Sleep(ctx.Done(), time.Now().Add(*live)); return nil })
 
 	refreshed := make([]float64, len(panels))
@@ -227,6 +230,7 @@ func (r *run) whileLive(ctx context.Context, round int, expected []answer) (answ
 			answers = append(answers, nil)
 			continue
 		}
+		r.profile(ctx, fmt.Sprint("query", i), *queryTime-time.Second)
 		cpu, first, then, err := r.repeat(ctx, p, behind, busyCores)
 		if err != nil {
 			return nil, err

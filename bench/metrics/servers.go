@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"log"
 	"net"
 	"net/http"
 	"os"
@@ -25,6 +26,26 @@ type server struct {
 	// storedBytes is those of one copy.
 	storedBytes func(context.Context) (int64, error)
 	stop        func()
+	// profiled are the nodes that take adminToken for a profile.
+	profiled   []cluster.Node
+	adminToken string
+}
+
+// profile saves each node's CPU profile of the next seconds, if the flag asks for that. It returns at once.
+func (s *server) profile(ctx context.Context, name string, length time.Duration) {
+	for i := 0; i < len(s.profiled) && *profiles != ""; i++ {
+		go func() {
+			n := s.profiled[i]
+			url := fmt.Sprintf("%s/debug/pprof/profile?seconds=%.0f", n.HTTP, length.Seconds())
+			profile, _, err := s.call(ctx, http.MethodGet, url, nil, "Authorization", "Bearer "+s.adminToken)
+			if err == nil {
+				err = os.WriteFile(filepath.Join(*profiles, name+"-"+n.Name+".pprof"), profile, 0o644)
+			}
+			if err != nil {
+				log.Print(err)
+			}
+		}()
+	}
 }
 
 var web = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 100, DisableCompression: true}}
@@ -76,6 +97,7 @@ func startShardlog(ctx context.Context, dir string, flags []string) (*server, er
 	}
 	api := cluster.NewClient(c)
 	s := &server{writeURL: c.Find("ingest")[0].HTTP, queryURL: c.Find("query")[0].HTTP, pids: map[string][]int{}, stop: func() { api.Close(); stop() }}
+	s.profiled, s.adminToken = c.Nodes, c.AdminToken
 	for _, n := range c.Nodes {
 		s.pids[n.Role] = append(s.pids[n.Role], n.PID)
 	}
