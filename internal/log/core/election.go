@@ -48,7 +48,7 @@ func (r *replica) mayCampaign() bool {
 // awaitsFavourite reports whether a new log's first election is still left to the replica that it would be handed
 // to anyway. Founders end their recovery seconds apart, which is far more than campaignDelay allows for.
 func (r *replica) awaitsFavourite() bool {
-	return r.epoch == 0 && r.tries <= favouriteTries && r.campaignDelay() > 0
+	return r.last().epoch == 0 && r.tries <= favouriteTries && r.campaignDelay() > 0
 }
 
 func (r *replica) startPreVote() {

@@ -66,6 +66,7 @@ var spaceLimits = [...]struct {
 // control are kept here and not per log, which is why an idle log costs nothing.
 type peer struct {
 	id               placement.NodeID
+	index            int // in Node.peers
 	name, addr       string
 	host, zone       string
 	listed, draining bool
@@ -117,7 +118,7 @@ func (p *peer) site() topology.Site { return topology.Site{Host: p.host, Zone: p
 func (n *Node) peer(id placement.NodeID) *peer {
 	p := n.peersByID[id]
 	if p == nil {
-		p = &peer{id: id, changedAt: n.now, frameWanted: true}
+		p = &peer{id: id, index: len(n.peers), changedAt: n.now, frameWanted: true}
 		n.peersByID[id], n.peers = p, append(n.peers, p)
 	}
 	return p

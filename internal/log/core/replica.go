@@ -121,8 +121,10 @@ type replica struct {
 	recoveryState recoveryState
 	catchUpTarget entryID // see recoveryState
 	round         *round  // of probes, if one is running
-	pledge        *pledge // that it is bound by, if any
-	held          *heldPledge
+	// probed has, by peer.index, how much of what was sent to a peer it has echoed once it has read the last probe.
+	probed []uint64
+	pledge *pledge // that it is bound by, if any
+	held   *heldPledge
 	// pledgedLast is where an earlier run's log ended, if a pledge has told this one.
 	pledgedLast entryID
 	// lastAtStart is the last entry that this process found on its disk.
@@ -249,7 +251,7 @@ func (r *replica) onTimer() {
 	}
 	led := r.hasLeader()
 	if r.stop != nil || r.givenUp || r.uninitialized && (led || !r.members.voters.has(r.node.self)) || led && r.recoveryState != recovering {
-		r.round, r.tries = nil, 0
+		r.round, r.probed, r.tries = nil, nil, 0
 		return
 	}
 	r.snooze(r.backoff())

@@ -226,7 +226,7 @@ func (r *replica) probe() {
 // argument at round.names needs every report to be later than the lists that the round uses.
 func (r *replica) restartRound() {
 	if r.round != nil {
-		r.round, r.tries = nil, 0
+		r.round, r.probed, r.tries = nil, nil, 0
 		r.wake(0)
 	}
 }
@@ -236,10 +236,24 @@ func (r *replica) sendProbes(asked voters) {
 	n := r.node
 	r.round.put(report{n.self, r.reportFlags(), r.epoch, r.last(), r.members, r.latest, nil})
 	n.buf = r.members.append(n.buf[:0])
+	voters := r.round.requiredVoters().voters
 	for _, p := range r.probeTargets() {
-		if p != n.self && p.alive && !asked.has(p) {
-			r.send(p, message{kind: msgProbe, serial: r.round.serial, body: n.buf})
+		// A witness seldom has news, and there are as many as nodes.
+		if p != n.self && !asked.has(p) && (voters.has(p) || r.round.from(p) == nil || r.tries > triesBeforeWideSearch) {
+			r.sendProbe(p, r.round.serial, n.buf)
 		}
+	}
+}
+
+// sendProbe does nothing until p has read the last one. Thousands of logs recover at once, and if they
+// went by their timers alone, their repeats would keep a busy peer from ever coming to the end of them.
+func (r *replica) sendProbe(p *peer, serial uint64, members []byte) {
+	if p.index >= len(r.probed) {
+		r.probed = append(r.probed, make([]uint64, len(r.node.peers)-len(r.probed))...)
+	}
+	if p.alive && p.acked >= r.probed[p.index] {
+		r.probed[p.index] = p.sent + 1
+		r.send(p, message{kind: msgProbe, serial: serial, body: members})
 	}
 }
 
@@ -262,8 +276,8 @@ func (r *replica) searchWidely() {
 	}
 	n.buf = r.members.append(n.buf[:0])
 	for _, p := range n.peers {
-		if p.alive && !asked.has(p) {
-			r.send(p, message{kind: msgProbe, serial: noRound, body: n.buf})
+		if !asked.has(p) {
+			r.sendProbe(p, noRound, n.buf)
 		}
 	}
 }

@@ -91,10 +91,13 @@ func (n *Node) slowerThanPeers() bool {
 	return known && n.self.delay > slowFactor*median
 }
 
+// medianPeerDelay leaves out the peers that have handed their logs over, unless all have. They
+// are quick for want of work, and each that was counted would make the next node seem slow.
 func (n *Node) medianPeerDelay() (median time.Duration, known bool) {
+	someWork := slices.ContainsFunc(n.peers, func(p *peer) bool { return p.alive && p.listed && p.keepsUp() })
 	var delays []time.Duration
 	for _, p := range n.peers {
-		if p.alive && p.listed {
+		if p.alive && p.listed && (p.keepsUp() || !someWork) {
 			delays = append(delays, p.delay)
 		}
 	}

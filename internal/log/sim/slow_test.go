@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/log/core"
-	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // reportDelays has every running node report a delay at each interval, for good.
@@ -120,9 +119,36 @@ func TestLogsElectASequencerOnVerySlowDisks(t *testing.T) {
 
 func TestANewClusterHasOneElectionForEachLog(t *testing.T) { electOnceForEachLog(t, 40) }
 
-// A slow disk outlasts a campaign, which is then made again.
-func TestANewClusterOnSlowDisksHasOneElectionForEachLog(t *testing.T) {
-	isolate.ExpectFailure(t, "ELC1", isolate.Limits{}, func(t *testing.T) { electOnceForEachLog(t, 150) })
+// ELC1: a slow disk outlasts the favourite's campaign, and the others must not take that for its end.
+func TestANewClusterOnSlowDisksHasOneElectionForEachLog(t *testing.T) { electOnceForEachLog(t, 150) }
+
+// A node that is busy reads late, as one behind a slow link does. The others must not send it the same again meanwhile.
+func TestFoundersThatReadLateAreNotSentMore(t *testing.T) {
+	found := func(lag time.Duration) (sent int) {
+		w := &world{rng: rand.New(rand.NewPCG(1, 0)), tuning: core.DefaultTuning(false)}
+		w.cluster.Shards, w.cluster.Replicas, w.weather = 200, 3, weather{latency: ms, diskLatency: 2 * ms}
+		err := w.catch(func() {
+			w.populate(10, 10)
+			for _, h := range w.hosts {
+				const heartbeatBytes = 400
+				h.networkLag, h.tap = lag, func(_ *host, frame []byte) { sent += max(len(frame)-heartbeatBytes, 0) }
+				w.boot(h)
+			}
+			w.runFor(12 * time.Second)
+			for _, h := range w.hosts {
+				if s := h.process.Status(); s.Waiting > 0 {
+					w.failf("%s has not recovered: %s", h.name, s.Why)
+				}
+			}
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return sent
+	}
+	if prompt, late := found(0), found(500*ms); late > 2*prompt {
+		t.Errorf("the founders sent %d bytes, and %d if they read late", prompt, late)
+	}
 }
 
 func electOnceForEachLog(t *testing.T, mostLagMillis int) {
