@@ -176,7 +176,7 @@ func (c *judgeCommand) Run() error {
 	verdict := judge.Judge(ops)
 	verdict.Print(os.Stdout)
 	if len(verdict.Violations) > 0 {
-		return errViolated
+		return fmt.Errorf("%w: %s", errViolated, verdict.Reason())
 	}
 	return nil
 }

@@ -114,6 +114,19 @@ func TestEveryFailureIsReported(t *testing.T) {
 	}
 }
 
+func TestTheSummaryRepeatsWhyEachStepFailed(t *testing.T) {
+	failing := func(script string) step { return command("sh", "-c", script+"; false") }
+	out, _ := run(t, must(allowedCores()), lane{name: "lane", cores: 1, steps: func(setting) []step {
+		return []step{failing(`seq 100; printf 'VIOLATED timely: late\n    the call\n'; seq 100`), failing("seq 1000")}
+	}})
+	_, summary, _ := strings.Cut(out, "== FAILED")
+	for _, want := range []string{"    | VIOLATED timely: late\n    | the call\n", "    | 999\n    | 1000\n"} {
+		if !strings.Contains(summary, want) || strings.Count(summary, "\n") > 20 {
+			t.Errorf("want a short summary with %q, got %q", want, summary)
+		}
+	}
+}
+
 // Each lane holds a lock for each core that the kernel gives it. The first two also wait for each other.
 func TestLanesRunSideBySideAndShareNoCore(t *testing.T) {
 	cores, dir := must(allowedCores()), t.TempDir()

@@ -35,6 +35,7 @@ type output struct {
 	heading string
 	partial []byte
 	failed  []string // go test's lines that name a failed test or package
+	reason  reason
 }
 
 func (r *report) stepBegan(lane string, s step) *output {
@@ -50,6 +51,9 @@ func (o *output) Write(text []byte) (int, error) {
 	if whole := bytes.LastIndexByte(o.partial, '\n') + 1; whole > 0 {
 		for _, match := range failedLine.FindAllSubmatch(o.partial[:whole], -1) {
 			o.failed = append(o.failed, string(match[1]))
+		}
+		for line := range bytes.Lines(o.partial[:whole]) {
+			o.reason.note(string(line))
 		}
 		o.print(o.partial[:whole])
 		o.partial = o.partial[whole:]
@@ -77,10 +81,11 @@ func (o *output) end(err error) {
 		return
 	}
 	fmt.Fprintln(o, "this step failed:", err)
+	lines := slices.Concat([]string{o.heading}, o.failed, o.reason.lines())
 	r := o.report
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.failures = append(r.failures, strings.Join(append([]string{o.heading}, o.failed...), "\n    "))
+	r.failures = append(r.failures, strings.Join(lines, "\n    "))
 }
 
 func (r *report) laneEnded(lane string, whole cost, packages []cost) {

@@ -38,6 +38,10 @@ type Verdict struct {
 	// doom is when the failure model was first exceeded.
 	doom       history.Time
 	firstFault history.Time
+	// These came nearest to their limits beside a fault of one host. closestAlert names that alert's fault.
+	slowestCall  *history.Op
+	closestAlert string
+	alertSpare   time.Duration
 
 	mu                  sync.Mutex
 	compared, undecided atomic.Int64

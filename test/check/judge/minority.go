@@ -2,6 +2,7 @@ package judge
 
 import (
 	"fmt"
+	"io"
 	"slices"
 	"time"
 
@@ -42,6 +43,9 @@ func (v *Verdict) checkServedBeside(fault *history.Op) {
 			continue
 		}
 		calls++
+		if v.slowestCall == nil || op.Returned-op.Sent > v.slowestCall.Returned-v.slowestCall.Sent {
+			v.slowestCall = op
+		}
 		if troubled(op) {
 			failed = append(failed, op)
 		}
@@ -68,8 +72,21 @@ func (v *Verdict) checkSignal(op *history.Op, faults []*history.Op) {
 			due = max(due, fault.Sent.Add(history.AlertsAfter+history.SentWithin))
 		}
 	}
+	if spare := time.Duration(due - op.Returned); v.closestAlert == "" || spare < v.alertSpare {
+		v.closestAlert, v.alertSpare = beside, spare
+	}
 	if op.Returned > due {
 		v.violate(history.Timely, fmt.Sprintf("an alert came %.1fs past its limit, beside %s", time.Duration(op.Returned-due).Seconds(), beside), op)
+	}
+}
+
+// printMargins says how near to its limits a run on hosts came.
+func (v *Verdict) printMargins(w io.Writer) {
+	if op := v.slowestCall; op != nil {
+		fmt.Fprintf(w, "the slowest call that had to succeed took %.1fs: %.200s\n", time.Duration(op.Returned-op.Sent).Seconds(), v.show(op))
+	}
+	if v.closestAlert != "" {
+		fmt.Fprintf(w, "the latest alert had %.1fs to spare, beside %s\n", v.alertSpare.Seconds(), v.closestAlert)
 	}
 }
 

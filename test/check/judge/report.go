@@ -245,6 +245,7 @@ func (v *Verdict) Print(w io.Writer) {
 	}
 	fmt.Fprintf(w, "the cluster counted at least: %v\n\n", v.counters())
 	v.printFaults(w)
+	v.printMargins(w)
 	v.printAttacks(w)
 	shown := map[history.Promise]int{}
 	for _, x := range v.Violations {
@@ -261,6 +262,19 @@ func (v *Verdict) Print(w io.Writer) {
 	} else {
 		fmt.Fprintln(w, "\nPASS")
 	}
+}
+
+// Reason names the first violation of each promise, on one line. It is empty if the run passed.
+func (v *Verdict) Reason() string {
+	var firsts []string
+	seen := map[history.Promise]bool{}
+	for _, x := range v.Violations {
+		if !seen[x.Promise] {
+			text, _, _ := strings.Cut(x.Text, "\n")
+			seen[x.Promise], firsts = true, append(firsts, fmt.Sprintf("%s: %.200s", x.Promise, text))
+		}
+	}
+	return strings.Join(firsts, "; ")
 }
 
 func (v *Verdict) printFaults(w io.Writer) {
