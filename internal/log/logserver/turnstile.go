@@ -8,8 +8,12 @@ import (
 	"github.com/lanternwatch/shardlog/internal/log/protocol"
 )
 
-// reassureEvery is well within the time after which a client takes a silent node for dead.
-const reassureEvery = 400 * time.Millisecond
+const (
+	// reassureEvery is well within the time after which a client takes a silent node for dead.
+	reassureEvery = 400 * time.Millisecond
+	// stuckAfter is far longer than a frame takes, unless it waits for room on a disk that hangs.
+	stuckAfter = 2 * reassureEvery
+)
 
 // A turnstile lets clients' frames for the shards come to the node's lock one at a time, in order. So however many
 // wait, ticks, finished writes, peers' frames and calls to the control log are behind one of them at most. An overloaded
@@ -17,6 +21,7 @@ const reassureEvery = 400 * time.Millisecond
 type turnstile struct {
 	mu      sync.Mutex
 	taken   bool
+	takenAt time.Time
 	waiting []waiter
 }
 
@@ -30,7 +35,7 @@ type waiter struct {
 func (t *turnstile) enter(c *client) {
 	t.mu.Lock()
 	if !t.taken {
-		t.taken = true
+		t.taken, t.takenAt = true, time.Now()
 		t.mu.Unlock()
 		return
 	}
@@ -45,17 +50,22 @@ func (t *turnstile) leave() {
 	defer t.mu.Unlock()
 	t.taken = len(t.waiting) > 0
 	if t.taken {
+		t.takenAt = time.Now()
 		close(t.waiting[0].turn)
 		t.waiting = slices.Delete(t.waiting, 0, 1)
 	}
 }
 
 // reassure answers, as if they had pinged, the clients that have waited for long. They would otherwise
-// hang up, and send everything again. The node's tick calls it, so a node that is stuck stays silent.
+// hang up, and send everything again. A node that is stuck stays silent, so that they do look elsewhere:
+// its tick makes this call, and the queue must be moving.
 func (t *turnstile) reassure() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	now := time.Now()
+	if now.Sub(t.takenAt) > stuckAfter {
+		return
+	}
 	for i := range t.waiting {
 		if w := &t.waiting[i]; now.Sub(w.heardAt) >= reassureEvery {
 			w.heardAt = now

@@ -40,3 +40,27 @@ func TestClientsPassTheTurnstileInOrderAndHearFromTheNodeMeanwhile(t *testing.T)
 		}
 	})
 }
+
+// HLF5. The frame at the head waits for a disk that hangs, while the node's ticks go on.
+func TestClientsAreNotReassuredWhileTheTurnstileStandsStill(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var gate turnstile
+		gate.enter(nil)
+		last := &client{out: newOutbox()}
+		for _, c := range []*client{{out: newOutbox()}, last} {
+			go gate.enter(c)
+			synctest.Wait()
+		}
+		time.Sleep(stuckAfter + time.Millisecond)
+		gate.reassure()
+		if len(last.out.frames) > 0 {
+			t.Error("a client was told to go on waiting behind a frame that is stuck")
+		}
+		gate.leave()
+		gate.reassure()
+		if len(last.out.frames) == 0 {
+			t.Error("it was not told once the queue had moved")
+		}
+		gate.leave()
+	})
+}
