@@ -75,7 +75,10 @@ func nextToScrub(v *volume.Volume, after string) []volume.Entry {
 	if after != "" {
 		first = placement.GroupOf(after)
 	}
-	for g := first; g < placement.Groups; g, after = g+1, "" {
+	for g := v.NextGroup(first); g < placement.Groups; g = v.NextGroup(g + 1) {
+		if g != first {
+			after = ""
+		}
 		var group placement.Set
 		group.Add(g)
 		if page := v.SelectOf(volume.Both, &group, after, "", pageCopies); len(page) > 0 {

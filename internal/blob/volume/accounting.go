@@ -105,6 +105,7 @@ func (v *Volume) count(name string, at location, sign int) {
 		v.countFragment(f, at, sign)
 	} else {
 		v.tallies[at.group].count(xxh3.HashStringSeed(name, uint64(at.sum)+1), at.damaged, sign)
+		v.talliesCopy.Store(nil)
 	}
 	v.stats.Copies += sign
 	v.stats.Bytes += int64(sign) * int64(at.size)

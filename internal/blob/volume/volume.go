@@ -118,6 +118,8 @@ type Volume struct {
 	ballastBytes int64
 
 	fragmentTallies map[placement.GroupSlot]Tally
+	// talliesCopy is nil if tallies has changed since it was last asked for.
+	talliesCopy atomic.Pointer[[placement.Groups]Tally]
 }
 
 // Open reads the folder, and makes all that it finds durable before vouching for it.
@@ -194,12 +196,24 @@ func (v *Volume) Stat(name string) (Entry, bool) {
 	return at.entry(name), ok
 }
 
-// Tallies returns a snapshot of every group's tally.
+// Tallies returns a snapshot of every group's tally. Callers share it, and must not change it.
 func (v *Volume) Tallies() *[placement.Groups]Tally {
 	v.mu.RLock()
 	defer v.mu.RUnlock()
-	tallies := v.tallies
-	return &tallies
+	if v.talliesCopy.Load() == nil {
+		v.talliesCopy.Store(new(v.tallies))
+	}
+	return v.talliesCopy.Load()
+}
+
+// NextGroup returns the first group from one on that has a copy or a fragment, or placement.Groups.
+func (v *Volume) NextGroup(g placement.Group) placement.Group {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	for g < placement.Groups && len(v.index.groups[g].branches)+len(v.index.fragments[g].branches) == 0 {
+		g++
+	}
+	return g
 }
 
 // Stats returns a snapshot of the totals.
