@@ -33,6 +33,8 @@ type Function struct {
 	Declares Declaration
 	// GivesWholes is in its place for floor and its like: see declaredOfWhole.
 	GivesWholes bool
+	// KeepsIntegers says that it takes one or two integers, cheaply, and then as a rule gives one: see ApplyToIntegers.
+	KeepsIntegers bool
 	// Caveat is set for a function that only warns.
 	Caveat *Caveat
 	// Optional are values for the last Params, where a call leaves them out.

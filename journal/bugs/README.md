@@ -53,6 +53,8 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [CI14](ci14-two-chance-failures.md) | Two tests failed by chance under the race detector | test | fixed |
 | [CI15](ci15-a-crowded-lane.md) | Two queries ran past their timeout in the lane of clusters under the race detector | slow path | fixed |
 | [HLF4](hlf4-a-stall-after-a-join.md) | Writes stalled for two seconds after a join | hang | partly fixed |
+| [HLF5](hlf5-clients-waited-behind-a-hung-disk.md) | A log node with a hung disk kept its clients waiting, in no release | hang | fixed |
+| [CI16](ci16-passes-over-arithmetic.md) | A query in passes was refused in the crowded lane | slow path | fixed |
 | [ELC1](elc1-first-elections-on-slow-disks.md) | A new cluster on slow disks repeats some first elections | slow path | open |
 
 ## Worked on since d33a325

@@ -173,8 +173,16 @@ func (f *feeder) giveEvaluated(s *vector.Scanner, rows vector.Selection, groupOf
 		return
 	}
 	groups := s.GroupsOf(groupOf, rows)
+	if !remembers {
+		i := 0
+		s.EvalEach(f.agg.Arg, rows, func(_ uint16, v value.Value) {
+			f.give(s, vector.GroupAt(groups, i), f.agg.Input(v))
+			i++
+		})
+		return
+	}
 	for i, r := range rows {
-		if class := s.ClassOf[r]; remembers && class != notRemembered {
+		if class := s.ClassOf[r]; class != notRemembered {
 			f.give(s, vector.GroupAt(groups, i), f.values[class])
 		} else {
 			f.give(s, vector.GroupAt(groups, i), f.agg.Input(s.Eval(f.agg.Arg, r)))
@@ -183,8 +191,8 @@ func (f *feeder) giveEvaluated(s *vector.Scanner, rows vector.Selection, groupOf
 }
 
 func (f *feeder) remember(s *vector.Scanner, rows vector.Selection) {
-	for _, r := range rows {
-		v := f.agg.Input(s.Eval(f.agg.Arg, r))
+	s.EvalEach(f.agg.Arg, rows, func(r uint16, v value.Value) {
+		v = f.agg.Input(v)
 		x, ok := vector.AsFloat(v)
 		f.notFloats = f.notFloats || !ok || v != value.Float(x)
 		s.ClassOf[r] = notRemembered
@@ -193,5 +201,5 @@ func (f *feeder) remember(s *vector.Scanner, rows vector.Selection) {
 			f.values, f.floats = append(f.values, v), append(f.floats, x)
 			f.valueBytes += v.Size()
 		}
-	}
+	})
 }

@@ -24,6 +24,23 @@ type weighted struct {
 	memo vector.Memo
 	// weights is by the memo's classes, and ofRows by place in the rows being added.
 	weights, ofRows []uint64
+	// total is scratch space for Result.
+	total *digitTotal
+}
+
+// A digitTotal adds up the digits of one group at a time.
+type digitTotal struct {
+	Aggregator
+	group, first [1]uint32
+	encoded      []byte
+	input        Input
+}
+
+func (t *digitTotal) add(state Aggregator, group uint32) {
+	t.group[0] = group
+	t.encoded = state.Append(t.encoded[:0], Encoding{Only: t.group[:]})
+	t.input = Input{Reader: *wire.NewReader(t.encoded), Trusted: true}
+	t.Merge(&t.input, t.first[:])
 }
 
 // A digit has no state until a row needs it.
@@ -91,10 +108,10 @@ func (a *weighted) byDigit(s *vector.Scanner, rows vector.Selection, add func(st
 		a.weights = a.weights[:0]
 	}
 	weigh := func(fresh vector.Selection) {
-		for _, r := range fresh {
+		s.EvalEach(a.agg.Weight, fresh, func(r uint16, weight value.Value) {
 			s.ClassOf[r] = uint32(len(a.weights))
-			a.weights = append(a.weights, uint64(s.Eval(a.agg.Weight, r).Int()))
-		}
+			a.weights = append(a.weights, uint64(weight.Int()))
+		})
 	}
 	if !s.Load(a.agg.Weight.Slots) || !a.memo.Classify(s, rows, &s.ClassOf, weigh) {
 		return
@@ -190,17 +207,19 @@ func (a *weighted) Result(g uint32, w *sql.Warnings) (value.Value, error) {
 		return a.percentile(g, w)
 	}
 	// From the highest digit down, the sum so far is merged into itself and the next digit's state is added.
-	sum, first := newUnweighted(a.env, a.agg), []uint32{0}
-	sum.Grow(1)
-	var encoded []byte
-	add := func(state Aggregator, group uint32) {
-		encoded = state.Append(encoded[:0], Encoding{Only: []uint32{group}})
-		sum.Merge(&Input{Reader: *wire.NewReader(encoded), Trusted: true}, first)
+	if a.total == nil {
+		a.total = &digitTotal{Aggregator: newUnweighted(a.env, a.agg)}
 	}
+	sum, begun := a.total, false
+	sum.Grow(1)
+	defer sum.Reset()
 	for _, d := range slices.Backward(a.digits) {
-		add(sum, 0)
+		if begun {
+			sum.add(sum.Aggregator, 0)
+		}
 		if d.state != nil {
-			add(d.state, g)
+			sum.add(d.state, g)
+			begun = true
 		}
 	}
 	return sum.Result(0, w)

@@ -131,9 +131,7 @@ func (f *HashFilter) Keep(s *Scanner, rows Selection) Selection {
 func (f *HashFilter) hashTerm(s *Scanner, t *hashedTerm, rows Selection) bool {
 	if t.expr.Op != sql.OpSlot {
 		return t.memo.Classify(s, rows, &f.hashes, func(fresh Selection) {
-			for _, r := range fresh {
-				f.hashes[r] = f.hashOf(s.Eval(t.expr, r))
-			}
+			s.EvalEach(t.expr, fresh, func(r uint16, v value.Value) { f.hashes[r] = f.hashOf(v) })
 		})
 	}
 	if !s.Load(t.expr.Slots) {

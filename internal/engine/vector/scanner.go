@@ -106,6 +106,8 @@ type Scanner struct {
 	floats     [ChunkRows]float64
 	terms      []*[ChunkRows]float64 // of a formula
 	computed   block.Column
+
+	integerTerms []*[ChunkRows]int64
 }
 
 var scanners pool.Of[Scanner]

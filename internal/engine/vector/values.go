@@ -136,8 +136,17 @@ type KeyBatch struct {
 func (s *Scanner) EncodeKeys(exprs []*sql.Expr, rows Selection) [][]byte {
 	b := &s.Keys
 	data, n := b.Data[:0], 0
-	for ; n < min(len(rows), BatchKeys) && len(data) < BatchBytes; n++ {
-		for _, e := range exprs {
+	rows = rows[:min(len(rows), BatchKeys)]
+	var integers [maxFormulaDepth][]int64
+	for i, e := range exprs[:min(len(exprs), len(integers))] {
+		integers[i] = s.integers(e, rows, i)
+	}
+	for ; n < len(rows) && len(data) < BatchBytes; n++ {
+		for i, e := range exprs {
+			if i < len(integers) && integers[i] != nil {
+				data = value.AppendBinary(data, value.Int(integers[i][n]))
+				continue
+			}
 			before := len(data)
 			data = s.AppendValue(data, e, rows[n])
 			if len(data)-before > ShortStringBytes {

@@ -43,6 +43,9 @@ type ranges struct {
 	done, failures int
 	// covered counts the hashes that are done.
 	covered uint64
+	// coldTime and coldCovered are what the first round took and did.
+	coldTime    time.Duration
+	coldCovered uint64
 }
 
 // attempt is a range that is being worked on.
@@ -108,14 +111,18 @@ func (r *ranges) resolve(a attempt) error {
 	return nil
 }
 
-// isHopeless reports whether the hashes that are not yet done would take over twice the
-// time that is left. It waits for a few rounds, since the first are cold and narrow.
+// isHopeless reports whether the hashes that are not yet done would take over twice the time that is left.
+// A node's first pass fetches the blocks and hashes every row, which can be half of all the work. So it
+// waits for a few rounds, and goes by the speed since the first if that is better.
 func (r *ranges) isHopeless(concurrency int, elapsed, left time.Duration) bool {
+	if r.done <= concurrency+1 {
+		r.coldTime, r.coldCovered = elapsed, r.covered
+	}
 	if r.done < 2*concurrency+2 || r.failures > r.done/2 {
 		return false
 	}
-	undone := float64(sql.AllHashes.To-r.covered) / float64(r.covered)
-	return undone*elapsed.Seconds() > 2*left.Seconds()
+	perHash := min(elapsed.Seconds()/float64(r.covered), (elapsed-r.coldTime).Seconds()/float64(r.covered-r.coldCovered))
+	return float64(sql.AllHashes.To-r.covered)*perHash > 2*left.Seconds()
 }
 
 // cover has work done once for every hash, in ranges that fit in memory. It returns

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -80,4 +81,23 @@ func TestWhatCannotFinishInTimeIsRefusedEarly(t *testing.T) {
 			}
 		})
 	}
+}
+
+// CI16. The first pass on each node fetches and hashes every row, and the others find that done.
+func TestASlowFirstRoundIsNoReasonToGiveUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+		defer cancel()
+		var calls atomic.Int32
+		err := cover(ctx, 1, func(_ context.Context, r sql.HashRange) (float64, error) {
+			if calls.Add(1) == 1 {
+				time.Sleep(70 * time.Second)
+			}
+			time.Sleep(time.Second)
+			return 20 * float64(r.Width()) / float64(sql.AllHashes.To), nil
+		})
+		if err != nil {
+			t.Errorf("it gave up after %d passes: %v", calls.Load(), err)
+		}
+	})
 }

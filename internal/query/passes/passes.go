@@ -76,7 +76,7 @@ type run struct {
 
 // Run returns the plan's result, which must be Splittable.
 func Run(ctx context.Context, q Query) (result *engine.Result, err error) {
-	r := &run{Query: q, seed: rand.Uint64(), passTime: timeLeft(ctx) / 2,
+	r := &run{Query: q, seed: rand.Uint64(), passTime: timeLeft(ctx) / 10 * 9,
 		permits: make(chan struct{}, q.Concurrency), combiner: engine.NewCombiner(q.Plan, q.Shape, q.Memory)}
 	defer r.combiner.Release()
 	err = r.byValue(ctx, sql.AllHashes)
@@ -128,7 +128,7 @@ func (r *run) pass(ctx context.Context, pass sql.Pass) (Output, error) {
 		return Output{}, context.Cause(ctx)
 	}
 	pass.Seed = r.seed
-	// A query that is split takes several passes, so one that is this slow shows that it can't finish.
+	// The first pass may cost more than all the others together. But one that is this slow leaves them no time.
 	ctx, cancel := context.WithTimeoutCause(ctx, r.passTime, errTooSlow)
 	defer cancel()
 	out, err := r.Run(ctx, &pass)

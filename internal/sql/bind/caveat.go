@@ -29,7 +29,7 @@ func (b *builder) checking(e *sql.Expr, c *sql.Caveat, other []*sql.Expr) *sql.E
 		return v, sql.NoProblem
 	}
 	args := append([]*sql.Expr{e}, other...)
-	f := &sql.Function{Params: make([]value.Type, len(args)), Result: e.Type, EvalChecked: check, Declares: functions.LikeArgument, Caveat: c}
+	f := &sql.Function{Params: make([]value.Type, len(args)), Result: e.Type, EvalChecked: check, Declares: functions.LikeArgument, Caveat: c, KeepsIntegers: len(args) <= 2}
 	if b.inGuard {
 		f.EvalChecked, f.Eval = nil, func(v, _, _ value.Value) value.Value { return v }
 		f.Check = func(v, other, _ value.Value) sql.Warnings { return sql.NoResult.When(c.Applies(v, other)) }

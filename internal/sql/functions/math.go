@@ -10,7 +10,7 @@ import (
 )
 
 // IntegerDivision truncates toward zero.
-var IntegerDivision = &sql.Function{Params: takes(tNumber, tNumber), Result: tNumber, Declares: AlwaysInteger, OnNull: sql.NullIsPlain,
+var IntegerDivision = &sql.Function{Params: takes(tNumber, tNumber), Result: tNumber, Declares: AlwaysInteger, OnNull: sql.NullIsPlain, KeepsIntegers: true,
 	Eval: func(a, b, _ value.Value) value.Value {
 		switch {
 		case b.IsZero():
@@ -97,9 +97,14 @@ func InRange(n *big.Int) value.Value {
 
 // WholeQuotient is div, for numbers that stand for what read returns.
 func WholeQuotient(read func(value.Value) *big.Rat, result func(*big.Int) value.Value) *sql.Function {
-	return &sql.Function{Params: takes(tNumber, tNumber), Result: tNumber, Declares: sql.Always(sql.NumericType(0)), OnNull: sql.NullIsPlain, Eval: func(a, b, _ value.Value) value.Value {
+	return &sql.Function{Params: takes(tNumber, tNumber), Result: tNumber, Declares: sql.Always(sql.NumericType(0)), OnNull: sql.NullIsPlain, KeepsIntegers: true, Eval: func(a, b, _ value.Value) value.Value {
 		if b.IsZero() {
 			return value.Null
+		}
+		// Every dialect reads a whole number of up to 15 digits as itself, and fractions cost fifty times as much.
+		const short = 1e15 - 1
+		if isWholeWithin(a, -short, short) && isWholeWithin(b, -short, short) {
+			return value.Int(a.Int() / b.Int())
 		}
 		quotient := read(a)
 		return result(sql.TruncRat(quotient.Quo(quotient, read(b))))
@@ -121,7 +126,7 @@ func overFloats(f func(float64) float64) *sql.Function {
 }
 
 func overInts(f func(a, b int64) int64) *sql.Function {
-	return &sql.Function{Params: takes(tNumber, tNumber), Result: tNumber, Declares: AlwaysInteger, Eval: func(a, b, _ value.Value) value.Value {
+	return &sql.Function{Params: takes(tNumber, tNumber), Result: tNumber, Declares: AlwaysInteger, KeepsIntegers: true, Eval: func(a, b, _ value.Value) value.Value {
 		if a.Kind() != value.KindInt || b.Kind() != value.KindInt {
 			return value.Null
 		}

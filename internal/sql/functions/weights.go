@@ -33,7 +33,7 @@ var BadWeight = &sql.Caveat{
 }
 
 // Weight is how many times an event counts.
-var Weight = &sql.Function{Params: takes(tAny), Result: tNumber, Declares: AlwaysInteger, AcceptsNull: true, OnNull: sql.NullIsPlain,
+var Weight = &sql.Function{Params: takes(tAny), Result: tNumber, Declares: AlwaysInteger, AcceptsNull: true, OnNull: sql.NullIsPlain, KeepsIntegers: true,
 	Eval: func(v, _, _ value.Value) value.Value {
 		weight, _ := weightOf(v)
 		return value.Int(weight)
