@@ -198,6 +198,19 @@ func (f *Field) AddText(row uint32, s []byte) {
 	f.noteCodes(append(f.codes, f.entries.Intern(s)))
 }
 
+// Texts counts the strings that were added.
+func (f *Field) Texts() int { return len(f.textRows) }
+
+// RepeatText is AddText of the string that was added after so many others.
+func (f *Field) RepeatText(row uint32, earlier int) {
+	f.textRows = append(f.textRows, row)
+	if f.direct {
+		f.entries.Add(f.entries.At(uint32(earlier)))
+	} else {
+		f.codes = append(f.codes, f.codes[earlier])
+	}
+}
+
 // AddSpans is AddText for a part of data in each of some rows. A span has its start, and 32 bits higher its end.
 func (f *Field) AddSpans(rows []uint32, data []byte, spans []int64) {
 	f.readyTexts()

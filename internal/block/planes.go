@@ -18,6 +18,30 @@ const (
 	chunkBytes = 1 << 16
 )
 
+// AppendPlane packs bytes that are skewed but seldom repeat in long strings, as encoded numbers are. That is several times as quick as zstd.
+func AppendPlane(dst, plain []byte) []byte {
+	e := newEncoder(Small)
+	defer e.release()
+	own := e.body
+	e.body = dst
+	e.putPlane(plain, Small)
+	dst, e.body = e.body, own
+	return dst
+}
+
+// ReadPlane fills plain from all that AppendPlane wrote for as many bytes. It verifies no checksum.
+func ReadPlane(plain, packed []byte) error {
+	d := decoders.Get()
+	d.cursor = cursor{data: packed}
+	d.readPlane(plain)
+	if d.failed() || d.at != len(packed) {
+		return damaged("a plane is malformed")
+	}
+	d.cursor = cursor{}
+	decoders.Put(d)
+	return nil
+}
+
 func (e *encoder) putPlane(plane []byte, effort Effort) {
 	for len(plane) > 0 {
 		chunk := plane[:min(len(plane), chunkBytes)]

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/lanternwatch/shardlog/internal/engine/agg"
 	"github.com/lanternwatch/shardlog/internal/engine/vector"
 	"github.com/lanternwatch/shardlog/internal/sql"
 )
@@ -22,11 +23,11 @@ type classNode struct {
 
 	// pairs has each class's number in the parent, and 32 bits lower its code.
 	pairs []uint64
-	// direct has one more than each pair's class, or zero, at the code shifted left by parentBits plus the parent's number.
+	// direct has one more than each pair's class, or zero, at the parent's number shifted left by codeBits plus the code.
 	// Once that would have over maxDirect entries, slots is an open hash table of the pairs instead.
-	direct     []uint32
-	parentBits uint
-	slots      []classSlot
+	direct   []uint32
+	codeBits uint
+	slots    []classSlot
 
 	// rows are those of the chunk that the node takes, and classes are theirs.
 	rows    vector.Selection
@@ -102,7 +103,7 @@ func (n *classNode) leave() {
 func (n *classNode) bytes() (total int) {
 	const perClass, perSlot, perValue = 16, 16, 96
 	for ; n.parent != nil; n = n.parent {
-		total += perClass*len(n.pairs) + perSlot*len(n.slots) + 4*len(n.direct)
+		total += perClass*len(n.pairs) + perSlot*len(n.slots) + 4*cap(n.direct)
 		if n.coder != nil {
 			total += perValue*len(n.coder.values) + n.coder.bytes
 		}
@@ -207,34 +208,53 @@ func (n *classNode) pair() {
 		n.pairByHash()
 		return
 	}
-	direct, shift := n.direct, n.parentBits%32
 	parents, codes := &n.parent.classes, &n.coder.codes
-	for _, r := range n.rows {
-		parent, code := parents[r%vector.ChunkRows], codes[r%vector.ChunkRows]
-		class := direct[code<<shift+parent]
-		if class == 0 {
-			n.pairs = append(n.pairs, uint64(parent)<<32|uint64(code))
-			class = uint32(len(n.pairs))
-			direct[code<<shift+parent] = class
+	for rows := n.rows; ; rows = rows[1:] {
+		rows = rows[pairKnown(&n.classes, parents, codes, rows, n.direct, 1<<n.codeBits):]
+		if len(rows) == 0 {
+			return
 		}
-		n.classes[r%vector.ChunkRows] = class - 1
+		r := rows[0]
+		n.classes[r], n.pairs = uint32(len(n.pairs)), append(n.pairs, uint64(parents[r])<<32|uint64(codes[r]))
+		n.direct[parents[r]<<n.codeBits+codes[r]] = uint32(len(n.pairs))
 	}
+}
+
+// pairKnown looks rows up until one is of a new class, and returns how many. With no call in it, it stays in registers.
+//
+//go:noinline
+func pairKnown(classes, parents, codes *vector.PerRow, rows vector.Selection, direct []uint32, stride uint32) int {
+	_, _, _ = *classes, *parents, *codes
+	for i, r := range rows {
+		r %= vector.ChunkRows
+		class := direct[parents[r]*stride+codes[r]]
+		if class == 0 {
+			return i
+		}
+		classes[r] = class - 1
+	}
+	return len(rows)
 }
 
 // fitDirect makes room for all parents and codes so far, or reports that there are too many.
 func (n *classNode) fitDirect() bool {
-	parentBits, codeBits := uint(bits.Len(uint(n.parent.len()-1))), uint(bits.Len(uint(len(n.coder.values)-1)))
-	size := 1 << (parentBits + codeBits)
+	codeBits := uint(bits.Len(uint(len(n.coder.values) - 1)))
+	size := n.parent.len() << codeBits
+	if codeBits == n.codeBits && size <= len(n.direct) {
+		return true
+	}
 	// Clearing a large table for a few rows, such as a merge has, would cost more than hashing them.
-	if size > min(maxDirect, 256*(len(n.pairs)+len(n.rows))) && (size > len(n.direct) || parentBits != n.parentBits) {
+	if size > min(maxDirect, 256*(len(n.pairs)+len(n.rows))) {
 		n.direct = nil
 		return false
 	}
-	if size > len(n.direct) || parentBits != n.parentBits {
-		n.direct, n.parentBits, n.slots = make([]uint32, size), parentBits, nil
-		for class, pair := range n.pairs {
-			n.direct[uint32(pair)<<parentBits+uint32(pair>>32)] = uint32(class + 1)
-		}
+	if codeBits == n.codeBits && n.direct != nil {
+		n.direct = agg.Extend(n.direct, size)
+		return true
+	}
+	n.direct, n.codeBits, n.slots = agg.Extend(n.direct[:0], size), codeBits, nil
+	for class, pair := range n.pairs {
+		n.direct[uint32(pair>>32)<<codeBits+uint32(pair)] = uint32(class + 1)
 	}
 	return true
 }

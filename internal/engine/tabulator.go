@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/lanternwatch/shardlog/internal/base/pool"
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/engine/agg"
@@ -121,6 +122,7 @@ func (t *Tabulator) coder(key ClassKey, width int64) *keyCoder {
 	if width == 0 {
 		c.slot = t.slot(key.Field)
 		c.memo = vector.NewMemo(c.slot)
+		c.memo.MaySetOthers = key.Detail == Values // Other keys ask the memo only for the rows that they have not numbered.
 	}
 	t.coders = append(t.coders, c)
 	return c
@@ -131,9 +133,9 @@ func (t *Tabulator) Scan(ctx context.Context, b Block, within sql.Range, tables 
 	return t.scan(ctx, b, within, tables, func(_ int, own agg.Aggregator) agg.Aggregator { return own })
 }
 
-// ScanClasses adds classes that are at least as fine as a table's own. Their States go by its measures.
-func (t *Tabulator) ScanClasses(ctx context.Context, c *Classes, table *Table) error {
-	return t.scan(ctx, c.Block, sql.AllTime, []*Table{table}, func(measure int, own agg.Aggregator) agg.Aggregator {
+// ScanClasses adds the classes whose rows are within a range. They must be at least as fine as a table's own, and their States go by its measures.
+func (t *Tabulator) ScanClasses(ctx context.Context, c *Classes, within sql.Range, table *Table) error {
+	return t.scan(ctx, c.Block, within, []*Table{table}, func(measure int, own agg.Aggregator) agg.Aggregator {
 		adder := agg.ClassAdder{Aggregator: own, Events: c.Events}
 		if measure >= 0 {
 			adder.States = c.States[measure]
@@ -193,15 +195,17 @@ func (table *Table) add(s *vector.Scanner, standIn func(measure int, own agg.Agg
 		return
 	}
 	s.OneGroup, table.bytes = n.len() == 1, n.bytes()
+	s.GroupOf = n.classes
+	s.SetGrouped(n.rows)
 	table.events.Grow(n.len())
-	standIn(-1, &table.events).Add(s, n.rows, &n.classes)
+	standIn(-1, &table.events).Add(s, n.rows, &s.GroupOf)
 	for i, state := range table.states {
 		if state == nil {
 			continue
 		}
 		state.Grow(n.len())
 		s.Warnings = 0
-		standIn(i, state).Add(s, n.rows, &n.classes)
+		standIn(i, state).Add(s, n.rows, &s.GroupOf)
 		s.Taken = taken
 		// A warning belongs to the queries that select its event, and only a scan can tell which those are.
 		if s.Warnings != 0 || state.Size() > table.MaxBytes {
@@ -256,9 +260,13 @@ func (table *Table) Events() []uint64 {
 	return sql.Map(table.used(), func(class uint32) uint64 { return table.events.Counts[class] })
 }
 
+var spareBuilders pool.Of[block.Builder]
+
 // EncodeKeys returns the block of the classes, of which there must be some.
 func (table *Table) EncodeKeys() ([]byte, error) {
-	var b block.Builder
+	b := spareBuilders.Get()
+	defer spareBuilders.Put(b)
+	defer b.Reset()
 	classes := table.used()
 	times := slices.Repeat([]int64{table.Start}, len(classes))
 	for n := table.node; n.parent != nil; n = n.parent {
@@ -273,6 +281,7 @@ func (table *Table) EncodeKeys() ([]byte, error) {
 				return nil, err
 			}
 		}
+		firstUses := make([]int, len(n.coder.values)) // one more than the place among the field's strings
 		for row, class := range classes {
 			pair := n.pairs[class]
 			classes[row] = uint32(pair >> 32)
@@ -286,7 +295,12 @@ func (table *Table) EncodeKeys() ([]byte, error) {
 			case value.KindFloat:
 				field.AddFloat(uint32(row), v.Float())
 			case value.KindString:
-				field.AddText(uint32(row), []byte(v.Str()))
+				if first := &firstUses[uint32(pair)]; *first > 0 {
+					field.RepeatText(uint32(row), *first-1)
+				} else {
+					field.AddText(uint32(row), []byte(v.Str()))
+					*first = field.Texts()
+				}
 			}
 		}
 	}

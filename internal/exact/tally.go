@@ -2,6 +2,7 @@ package exact
 
 import (
 	"github.com/lanternwatch/shardlog/internal/base/pool"
+	"github.com/lanternwatch/shardlog/internal/base/prefetch"
 )
 
 // This file adds up a batch of small numbers in plain 64-bit words, and each group's total to its sum.
@@ -62,7 +63,7 @@ func tallyInts(to *[tallyGroups][2]uint64, groups []uint32, values []int64) {
 // AddSmallDecimals is AddDecimals for digits from 0 to MaxSmall. If groups is nil, they all go to group sole.
 func (s *Sums) AddSmallDecimals(groups []uint32, sole uint32, digits []int64, divisor float64) {
 	n := len(digits) / vectorLanes * vectorLanes
-	if !hasVectors || divisor > maxPlainDivisor || n > tallyRows || groups != nil && !s.worthTallies(n) {
+	if !hasVectors || divisor > maxPlainDivisor || n > tallyRows {
 		n = 0
 	}
 	if groups == nil {
@@ -75,9 +76,13 @@ func (s *Sums) AddSmallDecimals(groups []uint32, sole uint32, digits []int64, di
 	}
 	t := spareTallies.Get()
 	splitVectors(&t.wholes[0], &t.fractions[0], &digits[0], n/vectorLanes, divisor)
-	if groups == nil {
+	switch {
+	case groups == nil:
 		s.addDecimalTally(sole, totalOf(t.wholes[:n], t.fractions[:n]))
-	} else {
+	case !s.worthTallies(n):
+		s.AddInts(groups[:n], t.wholes[:n])
+		addFractions(s.allRests(), groups[:n], t.fractions[:n])
+	default:
 		t.tallyDecimals(groups[:n])
 		for g := range s.sums {
 			a, b := &t.decimals[g][0], &t.decimals[g][1]
@@ -86,6 +91,16 @@ func (s *Sums) AddSmallDecimals(groups []uint32, sole uint32, digits []int64, di
 		clear(t.decimals[:len(s.sums)])
 	}
 	spareTallies.Put(t)
+}
+
+//go:noinline
+func addFractions(rests []rest, groups []uint32, fractions []int64) {
+	prefetch.Each(rests, groups)
+	for i, g := range groups[:len(fractions)] {
+		b, f := &rests[g], fractions[i]
+		b.fraction.add128(int128{lo: uint64(f)})
+		b.rounded = b.rounded || f != 0
+	}
 }
 
 //go:noinline

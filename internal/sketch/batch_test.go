@@ -53,3 +53,27 @@ func TestTokensCountAlikeInBatchesAndOneByOne(t *testing.T) {
 		}
 	}
 }
+
+func TestLargeHistogramsCountAlikeInBatchesAndOneByOne(t *testing.T) {
+	const groups = 400
+	rng := rand.New(rand.NewPCG(5, 1))
+	var batched, single Histograms
+	batched.Grow(groups)
+	single.Grow(groups)
+	for range 60 {
+		in, values := make([]uint32, rng.IntN(3*batchRows)), []float64(nil)
+		for i := range in {
+			in[i], values = rng.Uint32N(groups), append(values, math.Trunc(math.Exp(10*rng.Float64()))-3)
+			single.Add(in[i], values[i])
+		}
+		batched.AddAll(in, values)
+	}
+	if batched.bytes <= cachedBytes {
+		t.Fatalf("the histograms take only %d bytes", batched.bytes)
+	}
+	for g := range uint32(groups) {
+		if string(batched.Append(nil, g)) != string(single.Append(nil, g)) {
+			t.Fatalf("group %d differs", g)
+		}
+	}
+}

@@ -44,8 +44,8 @@ type page [pageBuckets]uint64
 
 // used has a bit for each count that is not zero.
 func (p *page) used() (set uint64) {
-	for i := pageBuckets - 1; i >= 0; i-- {
-		set = set<<1 | uint64(oneIf(p[i] != 0))
+	for i := pageBuckets - 4; i >= 0; i -= 4 {
+		set = set<<4 | uint64(oneIf(p[i] != 0)+2*oneIf(p[i+1] != 0)+4*oneIf(p[i+2] != 0)+8*oneIf(p[i+3] != 0))
 	}
 	return set
 }
@@ -162,6 +162,10 @@ func (h *Histograms) AddTimes(g uint32, x float64, times uint64) {
 
 // AddAll adds values[i] to groups[i], or to group 0 if groups is nil.
 func (h *Histograms) AddAll(groups []uint32, values []float64) {
+	if groups != nil && h.bytes > cachedBytes {
+		h.addScattered(groups, values)
+		return
+	}
 	for i := addKnown(h.groups, groups, values, 0); i < len(values); i = addKnown(h.groups, groups, values, i+1) {
 		if groups == nil {
 			h.Add(0, values[i])
@@ -169,6 +173,39 @@ func (h *Histograms) AddAll(groups []uint32, values []float64) {
 			h.Add(groups[i], values[i])
 		}
 	}
+}
+
+// cachedBytes is the size up to which histograms are taken to be in a core's own cache.
+const cachedBytes = 1 << 20
+
+// addScattered finds a batch's counts before it touches any, so that their cache misses overlap.
+func (h *Histograms) addScattered(groups []uint32, values []float64) {
+	var counts [batchRows]*uint64
+	found := 0
+	for i, x := range values {
+		if p, bucket := h.groups[groups[i]].positive.pageOf(x); p != nil {
+			counts[found%batchRows], found = &p[bucket%pageBuckets], found+1
+		} else {
+			h.Add(groups[i], x)
+		}
+		if found == batchRows || i == len(values)-1 {
+			for _, count := range counts[:found] {
+				*count++
+			}
+			found = 0
+		}
+	}
+}
+
+// pageOf returns nil unless x is positive, normal and has a page.
+func (m *magnitudes) pageOf(x float64) (_ *page, bucket uint) {
+	raw := math.Float64bits(x)
+	bucket = uint((raw+1<<(dropped-1))>>dropped) + firstNormal
+	n := bucket/pageBuckets - uint(m.first)
+	if int64(raw) < 1<<52 || n >= uint(len(m.pages)) {
+		return nil, 0
+	}
+	return m.pages[n], bucket
 }
 
 // addKnown adds values from i on while they are positive, normal and have a
@@ -181,13 +218,11 @@ func addKnown(all []histogram, groups []uint32, values []float64, i int) int {
 		if i < len(groups) {
 			g = groups[i]
 		}
-		m, raw := &all[g].positive, math.Float64bits(values[i])
-		bucket := uint((raw+1<<(dropped-1))>>dropped) + firstNormal
-		n := bucket/pageBuckets - uint(m.first)
-		if int64(raw) < 1<<52 || n >= uint(len(m.pages)) || m.pages[n] == nil {
+		p, bucket := all[g].positive.pageOf(values[i])
+		if p == nil {
 			break
 		}
-		m.pages[n].add(bucket, 1)
+		p.add(bucket, 1)
 	}
 	return i
 }

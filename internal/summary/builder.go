@@ -6,8 +6,7 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/klauspost/compress/zstd"
-
+	"github.com/lanternwatch/shardlog/internal/base/pool"
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/base/wire"
 	"github.com/lanternwatch/shardlog/internal/engine"
@@ -162,7 +161,7 @@ func (b *Builder) addTable(ctx context.Context, table *engine.Table, from *Table
 	if err != nil {
 		return err
 	}
-	return b.tabulator.ScanClasses(ctx, rows.With(states), table)
+	return b.tabulator.ScanClasses(ctx, rows.With(states), sql.AllTime, table)
 }
 
 // AddLacking is AddBlock for the tables that the latest summary lacked.
@@ -190,15 +189,16 @@ func (b *Builder) Finish() (data []byte, headerBytes int, err error) {
 	}
 	b.giveUpLacking()
 	d := &Directory{Times: b.times, Tables: make([]Table, len(b.set))}
-	var sections []byte
-	packer := newPacker()
+	scratch := spareScratch.Get()
+	defer spareScratch.Put(scratch)
+	sections := scratch.sections[:0]
 	for i, table := range b.tabulator.Tables {
 		t, start := &d.Tables[i], len(sections)
 		t.States = make([]Section, len(table.Measures))
 		if table.IsGivenUp() {
 			continue
 		}
-		sections, err = t.pack(packer, sections, table)
+		sections, err = t.pack(scratch, sections, table)
 		if err != nil {
 			return nil, 0, err
 		}
@@ -208,12 +208,17 @@ func (b *Builder) Finish() (data []byte, headerBytes int, err error) {
 		}
 		table.GiveUp() // That frees its memory.
 	}
-	data = d.append(nil, b.set)
+	data, scratch.sections = d.append(nil, b.set), sections
 	return append(data, sections...), len(data), nil
 }
 
+// packScratch is what is written on the way to a summary.
+type packScratch struct{ plain, sections []byte }
+
+var spareScratch pool.Of[packScratch]
+
 // pack appends the sections of a table that was made, and notes their lengths.
-func (t *Table) pack(packer *zstd.Encoder, dst []byte, made *engine.Table) ([]byte, error) {
+func (t *Table) pack(scratch *packScratch, dst []byte, made *engine.Table) ([]byte, error) {
 	events := made.Events()
 	t.Classes = len(events)
 	if t.Classes == 0 {
@@ -223,13 +228,13 @@ func (t *Table) pack(packer *zstd.Encoder, dst []byte, made *engine.Table) ([]by
 	if err != nil {
 		return nil, err
 	}
-	plain := wire.AppendBytes(nil, keys)
+	plain := wire.AppendBytes(scratch.plain[:0], keys)
 	for _, n := range events {
 		plain = wire.AppendUvarint(plain, n)
 	}
 	section := func() Section {
 		start := len(dst)
-		dst = packer.EncodeAll(plain, dst)
+		dst = appendSection(dst, plain)
 		return Section{Length: int64(len(dst) - start)}
 	}
 	t.Keys = section()
@@ -240,5 +245,6 @@ func (t *Table) pack(packer *zstd.Encoder, dst []byte, made *engine.Table) ([]by
 			t.States[m] = section()
 		}
 	}
+	scratch.plain = plain
 	return dst, nil
 }

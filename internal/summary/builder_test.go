@@ -1,9 +1,11 @@
 package summary
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
 
+	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/engine"
 )
 
@@ -18,6 +20,27 @@ func TestTheLargestTableGivesWayToTheMemoryBound(t *testing.T) {
 		check(t, err)
 		if tables := must(ReadDirectory(data)).Tables; tables[0].Classes > 0 != kept || tables[1].Classes == 0 {
 			t.Errorf("within %d bytes, the tables have %d and %d classes", memory, tables[0].Classes, tables[1].Classes)
+		}
+	}
+}
+
+func TestAKeyKeepsItsStringsThoughTheFirstClassesAllDiffer(t *testing.T) {
+	for _, names := range []int{3, 300} {
+		rows := make([]block.Row, 2*names)
+		for i := range rows {
+			rows[i] = block.Row{Time: testHour.Min + int64(i), Fields: map[string]any{"name": fmt.Sprint("n", i%names), "round": i / names}}
+		}
+		b := NewBuilder(Set{{Keys: Keys{{Field: "name", Detail: engine.Values}, {Field: "round", Detail: engine.Values}}}}, testHour, 3000, true)
+		check(t, b.AddBlock(t.Context(), blockOf(rows), testHour))
+		data, _, err := b.Finish()
+		check(t, err)
+		table := &must(ReadDirectory(data)).Tables[0]
+		classes := must(table.ReadRows(data[table.Keys.Offset:][:table.Keys.Length]))
+		column, _ := classes.header.Find("name")
+		for i, row := range rows {
+			if got := classes.columns[column].Value(i); got != row.Fields["name"] {
+				t.Fatalf("class %d has %v, want %v", i, got, row.Fields["name"])
+			}
 		}
 	}
 }

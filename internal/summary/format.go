@@ -7,8 +7,6 @@ import (
 	"hash/crc32"
 	"slices"
 
-	"github.com/klauspost/compress/zstd"
-
 	"github.com/lanternwatch/shardlog/internal/base/wire"
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/engine"
@@ -16,7 +14,7 @@ import (
 )
 
 const (
-	formatVersion = 1
+	formatVersion = 2
 	// prefixBytes has the directory's checksum and length.
 	prefixBytes = 8
 	// maxSectionBytes bounds one once it is unpacked.
@@ -26,15 +24,23 @@ const (
 var (
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)
 	edition    = crc32.Checksum(fmt.Append(nil, formatVersion, engine.Meaning()), castagnoli)
-
-	// unpacker has channels, so a test in virtual time must not be the one to make it.
-	unpacker, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(maxSectionBytes)) // The options are valid.
 )
 
-// newPacker is for one summary, which costs far more to make.
-func newPacker() *zstd.Encoder {
-	w, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithAllLitEntropyCompression(true), zstd.WithWindowSize(128<<10), zstd.WithLowerEncoderMem(true), zstd.WithEncoderConcurrency(1)) // The options are valid.
-	return w
+func appendSection(dst, plain []byte) []byte {
+	start := len(dst)
+	dst = block.AppendPlane(wire.AppendUvarint(wire.AppendUint32(dst, 0), len(plain)), plain)
+	binary.LittleEndian.PutUint32(dst[start:], crc32.Checksum(dst[start+4:], castagnoli))
+	return dst
+}
+
+func readSection(section []byte) (plain []byte, _ error) {
+	r := wire.NewReader(section)
+	checksum, length := r.Uint32(), r.Uvarint()
+	if r.Err() != nil || length > maxSectionBytes || crc32.Checksum(section[4:], castagnoli) != checksum {
+		return nil, ErrUnreadable
+	}
+	plain = make([]byte, length)
+	return plain, block.ReadPlane(plain, r.Rest())
 }
 
 // A Directory says which tables a summary has, and where they lie. It is immutable.
@@ -193,7 +199,7 @@ func (r *Rows) With(states []*engine.States) *engine.Classes {
 
 // ReadRows decodes the section of the table's keys. It fails with ErrUnreadable.
 func (t *Table) ReadRows(section []byte) (*Rows, error) {
-	data, err := unpacker.DecodeAll(section, nil)
+	data, err := readSection(section)
 	if err != nil {
 		return nil, ErrUnreadable
 	}
@@ -219,7 +225,7 @@ func (t *Table) ReadRows(section []byte) (*Rows, error) {
 
 // ReadStates decodes the section of one of the table's measures. It fails with ErrUnreadable.
 func (t *Table) ReadStates(measure int, section []byte) (*engine.States, error) {
-	data, err := unpacker.DecodeAll(section, nil)
+	data, err := readSection(section)
 	if err != nil {
 		return nil, ErrUnreadable
 	}

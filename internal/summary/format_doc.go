@@ -7,6 +7,7 @@ package summary
 //
 //	summary   = directory, section...
 //	directory = CRC-32C of the rest of it (4), its length (4), set, first time, last time, a table for each of the set's
+//	section   = CRC-32C of the rest of it (4), how many bytes it holds, those as a block's plane
 //	table     = width of its cells, classes, the length of its keys' section, and of each measure's
 //	set       = edition (4), how many specs, spec...
 //	spec      = how many keys, key..., how many measures, measure..., only, width, size
@@ -16,7 +17,7 @@ package summary
 //
 // The edition is the CRC-32C of this format's version and of engine.Meaning. Strings follow their lengths.
 //
-// Sections lie in the order of their lengths, and each is one zstd frame with a checksum. A length of zero says that the measure is
+// Sections lie in the order of their lengths. A length of zero says that the measure is
 // missing. A width of zero says that the table is, and a table without classes has no sections.
 //
 // The keys' section has a block behind its length, and then each of its rows' count of events. The block has a row for each class: its time is

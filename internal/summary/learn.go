@@ -6,8 +6,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/klauspost/compress/zstd"
-
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/engine"
 	"github.com/lanternwatch/shardlog/internal/sql"
@@ -35,15 +33,15 @@ const (
 type sampler struct {
 	ctx    context.Context
 	sample engine.Block
-	packer *zstd.Encoder
 	err    error
-	// sizes is by the encoding of a spec without one.
-	sizes map[string]size
+	// classes is by the encoding of a spec without measures.
+	classes map[string]int64
+	scratch packScratch
 }
 
 func newSampler(ctx context.Context, sample engine.Block) *sampler {
 	sample.Columns = &keptColumns{sample.Columns, map[int]*block.Column{}}
-	return &sampler{ctx: ctx, sample: sample, packer: newPacker(), sizes: map[string]size{}}
+	return &sampler{ctx: ctx, sample: sample, classes: map[string]int64{}}
 }
 
 // keptColumns decodes each column once.
@@ -59,22 +57,41 @@ func (k *keptColumns) Column(i int) (c *block.Column, err error) {
 	return k.kept[i], err
 }
 
-// measure gives each table its size, in one pass. A table that overflows is taken to have a class for each event.
+// measure gives each table its size.
 func (l *sampler) measure(set Set) {
+	for i, table := range l.count(set) {
+		if l.err == nil && !table.IsGivenUp() {
+			l.scratch.sections, l.err = (&Table{States: make([]Section, len(table.Measures))}).pack(&l.scratch, l.scratch.sections[:0], table)
+			set[i].size.bytes = int64(len(l.scratch.sections))
+		}
+	}
+}
+
+// count makes the tables in one pass, and gives each its size but for the bytes. One with too many classes to be worth making is taken to have one for each event.
+func (l *sampler) count(set Set) []*engine.Table {
 	orders, err := tabulationsOf(set)
 	l.err = cmp.Or(l.err, err)
 	if l.err != nil {
-		return
+		return nil
+	}
+	most := int(mostClassesOf(int64(l.sample.Header.Rows)))
+	for i := range orders {
+		orders[i].MaxClasses = 2 * most
 	}
 	t := engine.NewTabulator(append(orders, engine.Tabulation{MaxClasses: 1}))
 	t.MaxBytes = mostMeasureBytes
+	for i := range set {
+		if set[i].Only == "" && slices.ContainsFunc(set[i].Keys, func(k engine.ClassKey) bool { return k.Detail == engine.Values && l.stringsOf(k.Field) > most }) {
+			t.Tables[i].GiveUp()
+		}
+	}
 	l.err = t.Scan(l.ctx, l.sample, sql.AllTime, t.Tables)
 	var events int64
 	for _, n := range t.Tables[len(set)].Events() {
 		events += int64(n)
 	}
-	for i := 0; i < len(set) && l.err == nil; i++ {
-		z, table := size{events: events}, t.Tables[i]
+	for i, table := range t.Tables[:len(set)] {
+		z := size{events: events}
 		for _, n := range table.Events() {
 			z.taken, z.classes = z.taken+int64(n), z.classes+1
 			if n == 1 {
@@ -83,24 +100,29 @@ func (l *sampler) measure(set Set) {
 		}
 		if table.IsGivenUp() {
 			z = size{events, events, events, events, events}
-		} else {
-			var packed []byte
-			packed, l.err = (&Table{States: make([]Section, len(table.Measures))}).pack(l.packer, nil, table)
-			z.bytes = int64(len(packed))
 		}
 		set[i].size = z
 	}
+	return t.Tables[:len(set)]
 }
 
-// sizeOf measures a table's classes alone.
-func (l *sampler) sizeOf(keys Keys, only string) size {
+// stringsOf returns about how many different ones a field has, by the sample's header.
+func (l *sampler) stringsOf(field string) (n int) {
+	for i, end := l.sample.Header.Find(field); i < end; i++ {
+		n += l.sample.Header.Info(i).Entries
+	}
+	return n
+}
+
+// classesOf counts a table's.
+func (l *sampler) classesOf(keys Keys, only string) int64 {
 	set := Set{{Keys: keys, Only: only}}
 	name := set.Encode()
-	if _, known := l.sizes[name]; !known {
-		l.measure(set)
-		l.sizes[name] = set[0].size
+	if _, known := l.classes[name]; !known {
+		l.count(set)
+		l.classes[name] = set[0].size.classes
 	}
-	return l.sizes[name]
+	return l.classes[name]
 }
 
 // A profile is what the sample shows of one field.
@@ -154,7 +176,7 @@ func (l *sampler) countValues(fields []profile) {
 			set, counted = append(set, Spec{Keys: Keys{p.key()}}), append(counted, p)
 		}
 	}
-	l.measure(set)
+	l.count(set)
 	for i, p := range counted {
 		p.values = int(set[i].size.classes)
 	}
@@ -167,7 +189,7 @@ func (l *sampler) base(fields []profile) (base Keys) {
 	rank := func(p profile) int { return cmp.Or(p.values-1, fewValues) }
 	slices.SortStableFunc(fields, func(a, b profile) int { return cmp.Compare(rank(a), rank(b)) })
 	for _, p := range fields[:min(len(fields), mostCandidates/2)] {
-		if more := base.with(p.key()); len(more) <= mostBaseKeys && l.sizeOf(more, "").classes <= baseClasses {
+		if more := base.with(p.key()); len(more) <= mostBaseKeys && l.classesOf(more, "") <= baseClasses {
 			base = more
 		}
 	}
@@ -291,7 +313,7 @@ func (l *sampler) widen(wish Spec, fields []profile) Spec {
 		}
 	}
 	if wish.HasCuts() && !slices.ContainsFunc(wish.Measures, Measure.isSketch) {
-		if more := wish.Keys.with(l.base(fields)...); len(more) <= maxKeys && l.sizeOf(more, wish.Only).classes <= fewClasses {
+		if more := wish.Keys.with(l.base(fields)...); len(more) <= maxKeys && l.classesOf(more, wish.Only) <= fewClasses {
 			wish.Keys = more
 		}
 	}
@@ -305,7 +327,7 @@ func (l *sampler) unites(a, b *Spec) (growth float64, pays bool) {
 	if !u.fitsLimits() || a.Only != b.Only {
 		return 0, false
 	}
-	classes := func(s *Spec) float64 { return float64(l.sizeOf(s.Keys, s.Only).classes) }
+	classes := func(s *Spec) float64 { return float64(l.classesOf(s.Keys, s.Only)) }
 	smaller, larger := min(classes(a), classes(b)), max(classes(a), classes(b))
 	// Each of the smaller table's queries reads the whole of the new one, and each of its measures grows to that size.
 	// Nor may a table that is worth making be lost in one that is not.
