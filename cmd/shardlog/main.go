@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/signal"
 	"reflect"
+	"strings"
 	"syscall"
 	"time"
 
@@ -74,7 +75,7 @@ func main() {
 	output := flight.NewOutput(os.Stderr)
 	logger := slog.New(slog.NewTextHandler(output, nil))
 	slog.SetDefault(logger) // for the lines of libraries
-	command := kong.Parse(&commands{},
+	command := kong.Parse(grammarFor(os.Args[1]),
 		kong.Name("shardlog"),
 		kong.Description(overview),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
@@ -88,6 +89,16 @@ func main() {
 		err = fmt.Errorf("%w: give --ca the cluster's tls/ca.crt", err)
 	}
 	command.FatalIfErrorf(err)
+}
+
+// grammarFor returns only the command that is named, or else all. Reading the flags of all is a fifth of a process's start.
+func grammarFor(name string) any {
+	for field := range reflect.TypeFor[commands]().Fields() {
+		if strings.ToLower(field.Name) == name {
+			return reflect.New(reflect.StructOf([]reflect.StructField{field})).Interface()
+		}
+	}
+	return new(commands)
 }
 
 // untilInterrupted ends at SIGINT, but not at SIGTERM, which leaves a server the time to hand its work over.
