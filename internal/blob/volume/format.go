@@ -137,7 +137,10 @@ func parseTable(b []byte, id fileID) (_ []record, sealedSize int64, ok bool) {
 		records = append(records, rec)
 		offset += recordBytes(rec.name, rec.at.size)
 	}
-	return records, offset, r.Done() == nil
+	if r.Done() != nil {
+		return nil, 0, false
+	}
+	return records, offset, true
 }
 
 // A mark file lists a segment's dead records. An entry with offset 0, which no

@@ -28,8 +28,8 @@ package volume
 //   - `ID.tmp`: An `ID.obj` that is not yet fsynced. If it is damaged or lost: Removed at start.
 //   - `ID.seg`: Records, until it passes 32 MiB. Zeros may fill the rest of a 4 KiB page after one. If it is damaged
 //     or lost: The copies that were hit are repaired.
-//   - `ID.toc`: The table of contents of a closed segment; never fsynced. If it is damaged or lost: The segment is
-//     scanned, and later rewritten.
+//   - `ID.toc`: The table of contents of a closed segment, or of an open one's beginning; never fsynced. If it is
+//     damaged or lost: The segment is scanned, and later rewritten.
 //   - `ID.del`: The segment's dead records; fsynced within a second. If it is damaged or lost: Those objects come
 //     back, and are deleted again.
 //
@@ -46,8 +46,8 @@ package volume
 // # Table of contents
 //
 // `size | sum | name length | name` for each record in order, then a CRC of all that, from the seed. An entry with no
-// name stands for `size` zeros. It is believed only if the lengths add up to the segment's. Without it, the node
-// searches the segment for record headers, keeps the records whose data verifies, and fsyncs the file.
+// name stands for `size` zeros. In whatever part of the segment it does not cover, the node
+// searches for record headers, keeps the records whose data verifies, and fsyncs the file.
 //
 // # Dead records
 //

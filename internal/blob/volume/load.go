@@ -193,7 +193,7 @@ func (v *Volume) loadSegment(id fileID) error {
 		if err := v.sync(f); err != nil {
 			return err
 		}
-		records, seg.unaccounted = scan(content, id), true
+		records, seg.unaccounted = append(records, scan(content, id, int(sealedSize))...), true
 	}
 	dead, unerased := parseMarks(marks, id)
 	seg.unerased, seg.marked, seg.markBytes = unerased, len(unerased), int64(len(marks)/markBytes*markBytes)
@@ -302,9 +302,9 @@ func (v *Volume) readSidecar(name string) ([]byte, error) {
 	return b[:n], err
 }
 
-// scan finds the intact records of a segment that has no table of contents.
-func scan(content []byte, id fileID) (records []record) {
-	for offset := 0; ; {
+// scan finds the intact records from an offset on, which no table of contents lists.
+func scan(content []byte, id fileID, offset int) (records []record) {
+	for {
 		skip := bytes.Index(content[offset:], []byte(recordMagic))
 		if skip < 0 {
 			return records

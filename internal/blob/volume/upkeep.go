@@ -75,6 +75,10 @@ func (v *Volume) Upkeep(ctx context.Context) error {
 			err = errors.Join(err, v.erase(seg, now))
 		}
 	}
+	if !nearlyFull && !pressed {
+		v.young.listIfDue(now)
+		v.old.listIfDue(now)
+	}
 	err = errors.Join(err, v.spillTombstones(!pressed), v.saveTombstones(!pressed))
 	for _, failed := range []error{v.updateManifest(), v.keepBallast()} {
 		if !errors.Is(failed, disk.ErrFull) {

@@ -375,7 +375,7 @@ func FuzzFiles(f *testing.F) {
 	f.Add(sealTable(1, appendDescription(nil, "a", at)))
 	f.Add(appendMark(nil, 1, extent{18, 0}))
 	f.Fuzz(func(t *testing.T, b []byte) {
-		scan(b, 1)
+		scan(b, 1, 0)
 		parseTable(b, 1)
 		parseMarks(b, 1)
 	})
@@ -410,5 +410,23 @@ func TestEraseTakesOneShardsDeletedBytesAtOnce(t *testing.T) {
 			t.Errorf("got %v", err)
 		}
 		f.mustHave(names[2:]...)
+	}
+}
+
+// OPN1. A quiet node's segment stays open for days, and the process may be killed before the scrub has seen the damage.
+func TestADamagedCopyInAnOpenSegmentOutlivesAKill(t *testing.T) {
+	for later := range 2 {
+		f := open(t, newDisk(1))
+		name := f.fill(1, checksum.ChunkBytes+1000)[0]
+		f.upkeepAfter(listEvery)
+		unlisted := f.fill(later, 500)
+		at, _, _ := f.locate(name)
+		f.dir.FlipBit(at.fileName(), 8*1000)
+		again := open(t, f.dir.Clone())
+		again.mustHave(unlisted...)
+		again.upkeepAfter(testEraseAfter)
+		if r, err := again.Read(name, checksum.ChunkBytes, blob.ToEnd); err != nil || !bytes.Equal(r.Data, contentOf(name)[checksum.ChunkBytes:]) {
+			t.Errorf("with %d later copies, the intact chunk is gone: %v", later, err)
+		}
 	}
 }

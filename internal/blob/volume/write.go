@@ -26,6 +26,8 @@ const (
 	maxSlices                       = 2
 	leastSliceBytes, mostSliceBytes = 512 << 10, 4 << 20
 	slowSlice                       = 20 * time.Millisecond
+	// listEvery is how often a segment that stays open gets a table of contents for what it has so far.
+	listEvery = 30 * time.Second
 )
 
 // write is an object on its way to the disk.
@@ -74,6 +76,9 @@ type appender struct {
 	mu       sync.Mutex // held while writing
 	segment  *segment
 	contents []byte // the segment's table of contents so far
+	// listed is how much of that was last written, at listedAt.
+	listed   int
+	listedAt time.Time
 	nextSync time.Time
 }
 
@@ -211,7 +216,7 @@ func (a *appender) startSegment() error {
 		return err
 	}
 	f.ExpectRanges()
-	a.segment = &segment{id: id, appender: a, file: f}
+	a.segment, a.listed, a.listedAt = &segment{id: id, appender: a, file: f}, 0, v.cfg.Now()
 	v.mu.Lock()
 	v.segments[id] = a.segment
 	v.mu.Unlock()
@@ -258,14 +263,28 @@ func (v *Volume) sealIfOpen(id fileID) {
 	}
 }
 
-// closeSegment neither syncs the table of contents nor minds if it can't be
+// listIfDue keeps a start from taking an open segment's damaged records for torn writes, and dropping their intact chunks.
+func (a *appender) listIfDue(now time.Time) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.segment != nil && len(a.contents) > a.listed && now.Sub(a.listedAt) >= listEvery {
+		a.writeContents()
+		a.listed, a.listedAt = len(a.contents), now
+	}
+}
+
+// writeContents neither syncs the table of contents nor minds if it can't be
 // written: without it, Open reads the segment instead.
-func (a *appender) closeSegment() {
-	v, seg := a.volume, a.segment
-	if f, err := v.cfg.Dir.Create(seg.id.name(tableSuffix)); err == nil {
-		f.WriteAt(sealTable(seg.id, a.contents), 0)
+func (a *appender) writeContents() {
+	if f, err := a.volume.cfg.Dir.Create(a.segment.id.name(tableSuffix)); err == nil {
+		f.WriteAt(sealTable(a.segment.id, a.contents), 0)
 		f.Close()
 	}
+}
+
+func (a *appender) closeSegment() {
+	v, seg := a.volume, a.segment
+	a.writeContents()
 	f := seg.file
 	v.mu.Lock()
 	seg.appender, seg.file = nil, nil
