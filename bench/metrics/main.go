@@ -40,6 +40,8 @@ var (
 	only          = flag.String("only", "", "a part of the names of the queries to ask")
 	queues        = flag.Int("queues", 8, "requests under way, as the shards of a Prometheus's remote write")
 	batch         = flag.Int("batch", 2000, "samples in a request")
+	ruleCount     = flag.Int("rules", 0, "alert rules to measure, in place of the queries")
+	partitions    = flag.Int("partitions", 0, "of Shardlog's dataset; by default it scales by itself")
 	profiles      = flag.String("profiles", "", "a folder for the nodes' CPU profiles: of the history, the live samples and the queries")
 	seed          = flag.Uint64("seed", rand.Uint64N(1e6), "of the names and values; new in each run")
 )
@@ -212,6 +214,9 @@ func (r *run) whileLive(ctx context.Context, round int, expected []answer) (answ
 	}()
 	r.profile(ctx, "live", *live-time.Second)
 	busyCores, _ := r.costOf("live", func() error { cluster.Sleep(ctx.Done(), time.Now().Add(*live)); return nil })
+	if *ruleCount > 0 {
+		return nil, r.measureRules(ctx, busyCores)
+	}
 
 	refreshed := make([]float64, len(panels))
 	if r.pids["query"] != nil {

@@ -29,6 +29,8 @@ type server struct {
 	// profiled are the nodes that take adminToken for a profile.
 	profiled   []cluster.Node
 	adminToken string
+	// ruleFile is the one that Prometheus loads.
+	ruleFile string
 }
 
 // profile saves each node's CPU profile of the next seconds, if the flag asks for that. It returns at once.
@@ -108,6 +110,9 @@ func startShardlog(ctx context.Context, dir string, flags []string) (*server, er
 		return described.Bytes, err
 	}
 	s.token, err = api.NewTenant(ctx, "bench")
+	if err == nil && *partitions > 0 {
+		err = api.JSON(ctx, http.MethodPut, "/v1/datasets/metrics", s.token, map[string]any{"partitions": *partitions, "autoscale": false}, nil)
+	}
 	if err != nil {
 		s.stop()
 	}
@@ -120,12 +125,12 @@ func startPrometheus(ctx context.Context, dir, binary string) (*server, error) {
 		return nil, err
 	}
 	address, config := free.Addr().String(), filepath.Join(dir, "prometheus.yml")
-	if err := cmp.Or(free.Close(), os.WriteFile(config, nil, 0o600)); err != nil {
+	if err := cmp.Or(free.Close(), os.WriteFile(config, []byte("rule_files: [rules*.yml]"), 0o600)); err != nil {
 		return nil, err
 	}
-	s := &server{writeURL: "http://" + address, queryURL: "http://" + address}
+	s := &server{writeURL: "http://" + address, queryURL: "http://" + address, ruleFile: filepath.Join(dir, "rules.yml")}
 	cmd := cluster.Pinned(*cores, binary, "--config.file", config, "--storage.tsdb.path", dir, "--web.listen-address", address,
-		"--web.enable-remote-write-receiver", "--web.enable-admin-api", "--query.max-samples=500000000")
+		"--web.enable-remote-write-receiver", "--web.enable-admin-api", "--web.enable-lifecycle", "--query.max-samples=500000000")
 	s.stop, err = cluster.Background(ctx, cmd, filepath.Join(dir, "log"), func() bool {
 		asking, cancel := context.WithTimeout(ctx, time.Second)
 		defer cancel()
