@@ -49,6 +49,9 @@ func (n *Node) ingest(ctx context.Context, t Tenant, r *Request) (Receipt, error
 	} else if err != nil {
 		return Receipt{}, err
 	}
+	if r.Format.IsSamples() {
+		return n.saveSamples(ctx, b, r.Text)
+	}
 	receipt, err := n.saveWithinWindow(ctx, b)
 	if err == nil {
 		n.advise(ctx, b, r.Key)

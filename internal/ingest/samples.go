@@ -3,11 +3,13 @@ package ingest
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/lazymap"
 	"github.com/lanternwatch/shardlog/internal/base/pool"
 	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/block"
@@ -30,6 +32,23 @@ var errMixed = errors.New("samples share no block with other events")
 var seriesBuilders pool.Of[block.SeriesBuilder]
 
 func isOfSamples(b *batch) bool { return b.format.IsSamples() }
+
+// saveSamples sends like requests to one partition, so that a series is in few (journal/samples-layout.md). A batch's random
+// key has no other use. After a failure the keys stay random for a while, or a retry could never get past a shard that is down.
+func (n *Node) saveSamples(ctx context.Context, b *batch, text []byte) (Receipt, error) {
+	if n.datasets.KnownWidth(b.dataset) > 1 && !n.sampleDatasets.hasFailedLately(b.dataset) {
+		if affinity, has := samples.Affinity(b.format, text); has {
+			b.Key = shard.WithPartition(b.Key, uint32(affinity))
+		}
+	}
+	receipt, err := n.saveWithinWindow(ctx, b)
+	if err == nil {
+		n.advise(ctx, b, "")
+	} else if err == errPartitionBusy || ctx.Err() != nil || apierr.Is(classify(err), apierr.Unavailable) {
+		n.sampleDatasets.noteFailure(b.dataset)
+	}
+	return receipt, err
+}
 
 // buildSamples is the rest of build for a group that has samples.
 func (n *Node) buildSamples(batches []*batch, work *workspace) (*writer.Block, error) {
@@ -92,6 +111,26 @@ func (n *Node) parseSamples(series *block.SeriesBuilder, b *batch, work *workspa
 type sampleDatasets struct {
 	mu   sync.Mutex
 	seen map[shard.DatasetID]time.Time
+	// failed has when each last failed to save some.
+	failed map[shard.DatasetID]time.Time
+}
+
+// failureLife is longer than a sender waits before it tries again.
+const failureLife = 30 * time.Second
+
+func (s *sampleDatasets) noteFailure(id shard.DatasetID) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if _, known := s.failed[id]; !known {
+		maps.DeleteFunc(s.failed, func(_ shard.DatasetID, at time.Time) bool { return time.Since(at) > failureLife })
+	}
+	lazymap.Put(&s.failed, id, time.Now())
+}
+
+func (s *sampleDatasets) hasFailedLately(id shard.DatasetID) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return time.Since(s.failed[id]) <= failureLife
 }
 
 // recall is false for a dataset that is not known to take samples. Of the callers that find the news old, one gets isDue.

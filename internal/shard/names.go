@@ -87,6 +87,12 @@ func (l Layout) Owner(d DatasetID, key Key, w Width) logtypes.Shard {
 	return l.Partition(d, binary.LittleEndian.Uint32(key[:])&uint32(w-1))
 }
 
+// WithPartition returns a random key that Owner gives to partition n, modulo any width.
+func WithPartition(random Key, n uint32) Key {
+	binary.LittleEndian.PutUint32(random[:], n)
+	return random
+}
+
 // Span is how many shards w partitions take up.
 func (l Layout) Span(w Width) uint32 { return min(uint32(w), l.Shards) }
 
