@@ -308,6 +308,7 @@ paths:
       - {name: timeout, in: query, schema: {type: string}}
       - {name: limit, in: query, schema: {type: string}}
       - {name: lookback_delta, in: query, schema: {type: string}}
+      - {name: enable_feature, in: query, schema: {type: string}}
     get:
       operationId: promQuery
       summary: PromQL at one time (query)
@@ -329,6 +330,7 @@ paths:
       - {name: timeout, in: query, schema: {type: string}}
       - {name: limit, in: query, schema: {type: string}}
       - {name: lookback_delta, in: query, schema: {type: string}}
+      - {name: enable_feature, in: query, schema: {type: string}}
     get: {operationId: promQueryRange, summary: PromQL over a range of times (query), responses: *promResponses}
     post: {operationId: promQueryRangeByPost, summary: The same (query), requestBody: *promForm, responses: *promResponses}
   /api/v1/series:

@@ -18,9 +18,12 @@ func (s *server) routeRemoteWrite() {
 }
 
 func (s *server) routePromQL(metrics prometheus.Registerer) {
-	const stepsShare = 50
+	const stepsShare, seriesShare = 50, 100
 	engine := prom.NewEngine(s.Reads)
-	engine.KeepSteps(int(s.MemoryBytes / stepsShare))
+	engine.Keep(int(s.MemoryBytes/stepsShare), int(s.MemoryBytes/seriesShare))
+	promauto.With(metrics).NewCounterFunc(prometheus.CounterOpts{
+		Name: "shardlog_query_recalled_series_total", Help: "Series of PromQL queries whose labels were taken from an earlier query.",
+	}, func() float64 { return float64(engine.RecalledSeries()) })
 	promauto.With(metrics).NewCounterFunc(prometheus.CounterOpts{
 		Name: "shardlog_query_reused_steps_total", Help: "Steps of PromQL range queries that were taken from an earlier answer.",
 	}, func() float64 { return float64(engine.ReusedSteps()) })

@@ -110,6 +110,27 @@ func (x *SeriesIndex) expect(ids []SeriesID) {
 	prefetch.Each(x.slots, slots[:len(ids)])
 }
 
+// Find returns a series' number, if it has one. It changes nothing.
+func (x *SeriesIndex) Find(id SeriesID) (number uint32, found bool) {
+	if x.count == 0 {
+		return 0, false
+	}
+	next := x.find(id).next
+	return next - 1, next != 0
+}
+
+// AppendIDs appends the series' ids in the order of their numbers.
+func (x *SeriesIndex) AppendIDs(ids []SeriesID) []SeriesID {
+	first := len(ids)
+	ids = append(ids, make([]SeriesID, x.count)...)
+	for _, s := range x.slots {
+		if s.next != 0 {
+			ids[first+int(s.next)-1] = s.id
+		}
+	}
+	return ids
+}
+
 // Number returns a series' number, and whether it is new.
 func (x *SeriesIndex) Number(id SeriesID) (number uint32, isNew bool) {
 	if 3*(x.count+1) > 2*len(x.slots) {

@@ -66,11 +66,13 @@ func (r *SampleReader) each(ctx context.Context, parts []scan.Part, visit func(c
 
 // Select finds the series that a selector matches, and their samples if those are wanted. It calls onSeries as
 // series.NewSelection says, which returns the memory that it keeps. All stays charged to the query.
-func (r *SampleReader) Select(ctx context.Context, s series.Selector, withSamples bool, onSeries func([]series.Label) (bytes int)) (*series.Selection, error) {
+func (r *SampleReader) Select(ctx context.Context, s series.Selector, withSamples bool, known *block.SeriesIndex,
+	onSeries func([]series.Label) (bytes int),
+) (*series.Selection, error) {
 	const chargeStep = 32 << 10
 	kept, charged := 0, 0
 	found := series.NewSelection(s.Matchers, func(labels []series.Label) { kept += onSeries(labels) })
-	found.WithoutSamples, r.selections = !withSamples, append(r.selections, found)
+	found.WithoutSamples, found.Known, r.selections = !withSamples, *known, append(r.selections, found)
 	err := r.each(ctx, r.partsOf(&s), func(ctx context.Context, b *scan.SampleBlock) error {
 		err := addBlock(ctx, found, b)
 		if err == nil {

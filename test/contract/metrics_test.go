@@ -20,6 +20,7 @@ import (
 	"github.com/klauspost/compress/snappy"
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/prompb"
+	writev2 "github.com/prometheus/prometheus/prompb/io/prometheus/write/v2"
 
 	"github.com/lanternwatch/shardlog/client"
 	"github.com/lanternwatch/shardlog/test/harness"
@@ -114,7 +115,7 @@ func TestMetrics(t *testing.T) {
 	for name, test := range map[string]func(*testing.T, *harness.Cluster, caller){
 		"once": testASampleCountsOnce, "values": testOddValuesAndLabels, "others": testOtherEventsAreLeftAlone, "refusals": testRefusalsOfSamples,
 		"limits": testLimitsOfPromQL, "listings": testListingsOfSeries, "deletes": testDeletesOfSamplesByValue, "retention": testRetentionOfSamples,
-		"steps": testKeptStepsChangeNoAnswer,
+		"steps": testKeptStepsChangeNoAnswer, "series": testRecalledSeriesChangeNoAnswer,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -206,6 +207,14 @@ func testRefusalsOfSamples(t *testing.T, _ *harness.Cluster, me caller) {
 	if r := me.remoteWrite([]prompb.TimeSeries{good}).has(http.StatusNoContent, ""); !strings.Contains(r.header.Get("Shardlog-Warning"), "exemplars") {
 		t.Errorf("the headers are %v", r.header)
 	}
+	started, _ := (&writev2.Request{Symbols: []string{"", "__name__", "good"}, Timeseries: []writev2.TimeSeries{{
+		LabelsRefs: []uint32{1, 2}, Samples: []writev2.Sample{{Timestamp: good.Samples[0].Timestamp, Value: 1, StartTimestamp: 1}},
+	}}}).Marshal()
+	r := me.call("POST", "/api/v1/write", string(snappy.Encode(nil, started)), "Content-Type", "application/x-protobuf;proto=io.prometheus.write.v2.Request")
+	if !strings.Contains(r.has(http.StatusNoContent, "").header.Get("Shardlog-Warning"), "1 start timestamps") {
+		t.Errorf("the headers are %v", r.header)
+	}
+	me.call("GET", "/api/v1/query?query=1&enable_feature=promql-duration-expr,use-start-timestamps", "").has(http.StatusBadRequest, `use-start-timestamps\" is not supported`)
 	me.wantRows("SELECT __name__, count(*) FROM metrics GROUP BY 1", `[["good",2]]`)
 	me.call("POST", "/api/v1/write", "\x05hello").has(http.StatusBadRequest, "")
 	me.call("POST", "/api/v1/write", "{}", "Content-Type", "application/json").has(http.StatusUnsupportedMediaType, "proto=")
@@ -323,6 +332,29 @@ func testKeptStepsChangeNoAnswer(t *testing.T, c *harness.Cluster, me caller) {
 	}
 	if reused := c.Metric("shardlog_query_reused_steps_total"); reused == 0 {
 		t.Error("no step was used again")
+	}
+}
+
+// The sum's values are so far apart that it depends on the order of the series.
+func testRecalledSeriesChangeNoAnswer(t *testing.T, c *harness.Cluster, me caller) {
+	r, node := rand.New(rand.NewPCG(7, 8)), me.at(c.Role("query")[0])
+	for now, first := int64(0), 0; now < 17*400; now, first = now+400, first+[]int{0, 1, 2, 30}[r.IntN(4)] {
+		var series []prompb.TimeSeries
+		for pod := first; pod < first+[]int{60, 60, 60, 5}[r.IntN(4)]; pod++ {
+			name := fmt.Sprint(pod*37%101, []string{"", "\x00", "\x00pod"}[pod%3])
+			series = append(series, timeSeries(now, math.Pow(-10, float64(r.IntN(40))), "__name__", "m", "node", name, "pod", fmt.Sprint(pod)))
+		}
+		me.remoteWrite(series).has(http.StatusNoContent, "")
+		for _, expr := range []string{"m", "sum(m)", "m offset 400s or m", `count(m{pod=~".*[0-8]"})`} {
+			_, recalled, _ := bytes.Cut(node.promQL(expr, now).ok().body, []byte(`"data"`))
+			_, whole, _ := bytes.Cut(node.promQL(expr, now, "Cache-Control", "no-store").ok().body, []byte(`"data"`))
+			if !bytes.Equal(recalled, whole) {
+				t.Fatalf("%s at %d gives\n%s, and with nothing recalled\n%s", expr, now, recalled, whole)
+			}
+		}
+	}
+	if recalled := c.Metric("shardlog_query_recalled_series_total"); recalled == 0 {
+		t.Error("no series was recalled")
 	}
 }
 

@@ -85,7 +85,7 @@ func outcomeOf(r *promql.Result) string {
 }
 
 // api is Prometheus's HTTP API, on a cluster or on a real Prometheus.
-type api struct{ url, token, dataset string }
+type api struct{ url, token, dataset, feature string }
 
 var pooled = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 32}}
 
@@ -141,6 +141,9 @@ func (a api) ask(ctx context.Context, q question) *promql.Result {
 	path, form := "query", url.Values{"query": {q.expr}, "time": {seconds(q.start)}}
 	if q.step != 0 {
 		path, form = "query_range", url.Values{"query": {q.expr}, "start": {seconds(q.start)}, "end": {seconds(q.end)}, "step": {fmt.Sprint(q.step.Seconds())}}
+	}
+	if a.feature != "" {
+		form.Set("enable_feature", a.feature)
 	}
 	r, err := a.call(ctx, path, form)
 	if err != nil {

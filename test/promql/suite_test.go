@@ -31,11 +31,11 @@ import (
 
 func TestMain(m *testing.M) { harness.Main(m) }
 
-// The suite needs native histograms, and the feature flags for start timestamps and for dropping names late. A case is left out just if
-// Prometheus's own engine gives another answer without those, so the cluster has no say in which cases it must pass.
+// The cluster refuses native histograms and start timestamps by name. A case is left out just if Prometheus's own engine gives
+// another answer without those two, so the cluster has no say in which cases it must pass.
 
 // leastRun guards against a change that leaves out more.
-const leastRun = 1300
+const leastRun = 1370
 
 func TestPromQLSuite(t *testing.T) {
 	c := harness.Start(t, "--query", "1", "--log", "1", "--blob", "1", "--replicas", "1", "--shards", "4", "--hurry")
@@ -66,12 +66,17 @@ func TestPromQLSuite(t *testing.T) {
 					s.clear(t)
 				case strings.HasPrefix(command, "load"):
 					s.run(t, command, s.full)
-				case s.needsMore(t, command):
-					leftOut.Add(1)
-					t.Log("left out:", strings.SplitN(command, "\n", 2)[0])
-				default:
+				case s.agrees(t, command, s.plain):
 					run.Add(1)
 					s.run(t, command, engineFunc(s.cluster.ask))
+				case s.agrees(t, command, s.dropsNamesLate):
+					run.Add(1)
+					late := s.cluster
+					late.feature = "promql-delayed-name-removal"
+					s.run(t, command, engineFunc(late.ask))
+				default:
+					leftOut.Add(1)
+					t.Log("left out:", strings.SplitN(command, "\n", 2)[0])
 				}
 			}
 		})
@@ -96,18 +101,21 @@ func commandsOf(script string) (commands []string) {
 type suite struct {
 	// Storage has all that was loaded, and floats only what has none of those.
 	storage.Storage
-	floats      storage.Storage
-	full, plain *promql.Engine
-	cluster     api
-	datasets    int
+	floats                      storage.Storage
+	full, plain, dropsNamesLate *promql.Engine
+	cluster                     api
+	datasets                    int
 }
 
 func newSuite(t *testing.T, cluster api) *suite {
 	s := &suite{cluster: cluster, full: promqltest.NewTestEngine(t, false, 0, promqltest.DefaultMaxSamplesPerQuery)}
-	s.plain = promqltest.NewTestEngineWithOpts(t, promql.EngineOpts{
+	options := promql.EngineOpts{
 		MaxSamples: promqltest.DefaultMaxSamplesPerQuery, Timeout: harness.Patience, EnableAtModifier: true, EnableNegativeOffset: true,
 		NoStepSubqueryIntervalFn: func(int64) int64 { return time.Minute.Milliseconds() }, Parser: parser.NewParser(promqltest.TestParserOpts),
-	})
+	}
+	s.plain = promqltest.NewTestEngineWithOpts(t, options)
+	options.EnableDelayedNameRemoval = true
+	s.dropsNamesLate = promqltest.NewTestEngineWithOpts(t, options)
 	s.clear(t)
 	return s
 }
@@ -168,12 +176,13 @@ func (l *loader) Commit() error {
 	return l.AppenderV2.Commit()
 }
 
-// needsMore reports whether the two local engines differ on any of an eval command's queries.
-func (s *suite) needsMore(t *testing.T, command string) (differ bool) {
+// agrees reports whether an engine, with only the floats, answers all of an eval command's queries as the suite's own does.
+func (s *suite) agrees(t *testing.T, command string, engine *promql.Engine) bool {
+	differ := false
 	s.run(t, command, engineFunc(func(ctx context.Context, q question) *promql.Result {
-		full, plain := q.askLocally(ctx, s.full, s.Storage), q.askLocally(ctx, s.plain, s.floats)
-		differ = differ || outcomeOf(full) != outcomeOf(plain)
+		full := q.askLocally(ctx, s.full, s.Storage)
+		differ = differ || outcomeOf(full) != outcomeOf(q.askLocally(ctx, engine, s.floats))
 		return full
 	}))
-	return differ
+	return !differ
 }

@@ -32,6 +32,8 @@ const (
 	tagText  = protobuf.Tag(2<<3 | protowire.BytesType)
 	tagValue = protobuf.Tag(1<<3 | protowire.Fixed64Type)
 	tagTime  = protobuf.Tag(2<<3 | protowire.VarintType)
+	// tagStartTime is of version 2.
+	tagStartTime = protobuf.Tag(3<<3 | protowire.VarintType)
 )
 
 const (
@@ -53,8 +55,8 @@ type Tally struct {
 	// Rejected counts those that were left out, and Reason is that of the first.
 	Rejected int
 	Reason   string
-	// Histograms and Exemplars are not taken.
-	Histograms, Exemplars int
+	// Histograms, Exemplars and StartTimes are not taken.
+	Histograms, Exemplars, StartTimes int
 }
 
 // Body is a request, decompressed.
@@ -256,6 +258,8 @@ func (p *parser) readSample(message []byte) bool {
 			bits = number
 		case tagTime:
 			time = number
+		case tagStartTime:
+			p.StartTimes += int(min(number, 1))
 		}
 	}
 	if time <= block.MaxMillis {

@@ -55,32 +55,44 @@ type Store interface {
 // Engine evaluates PromQL. It is safe for concurrent use.
 type Engine struct {
 	store Store
-	// byPoints has a *promql.Engine for each bound on the values that a query may hold at once.
-	byPoints    sync.Map
-	steps       stepCache
-	reusedSteps atomic.Int64
+	// engines has a *promql.Engine for each engineKind.
+	engines                     sync.Map
+	steps                       shortMemory[stepsKey, *keptSteps]
+	known                       shortMemory[knownKey, *knownSeries]
+	reusedSteps, recalledSeries atomic.Int64
+}
+
+type engineKind struct {
+	// points bounds the values that a query may hold at once.
+	points         uint
+	dropsNamesLate bool
 }
 
 // NewEngine returns an engine over a store.
 func NewEngine(store Store) *Engine { return &Engine{store: store} }
 
-// KeepSteps lets the engine keep range queries' answers in so much memory. Call it before any query.
-func (e *Engine) KeepSteps(bytes int) { e.steps.capacity = bytes }
+// Keep gives the engine memory for range queries' answers, and for selectors' series. Call it before any query.
+func (e *Engine) Keep(stepBytes, seriesBytes int) {
+	e.steps.capacity, e.known.capacity = stepBytes, seriesBytes
+}
+
+// RecalledSeries counts the series whose labels were taken from that memory.
+func (e *Engine) RecalledSeries() int64 { return e.recalledSeries.Load() }
 
 // ReusedSteps counts the steps that were taken from those answers.
 func (e *Engine) ReusedSteps() int64 { return e.reusedSteps.Load() }
 
 // engineFor returns one whose queries' values fit in some memory. Rounding that down keeps the engines few.
-func (e *Engine) engineFor(memoryBytes int64) *promql.Engine {
+func (e *Engine) engineFor(memoryBytes int64, dropsNamesLate bool) *promql.Engine {
 	const keptBits = 3
 	points := uint(max(memoryBytes/bytesPerPoint, 1))
 	dropped := max(bits.Len(points)-keptBits, 0)
-	points = points >> dropped << dropped
-	engine, made := e.byPoints.Load(points)
+	kind := engineKind{points >> dropped << dropped, dropsNamesLate}
+	engine, made := e.engines.Load(kind)
 	if !made {
-		engine, _ = e.byPoints.LoadOrStore(points, promql.NewEngine(promql.EngineOpts{
-			MaxSamples: int(points), Timeout: query.MaxTimeout + time.Minute, Parser: language, EnableAtModifier: true, EnableNegativeOffset: true,
-			NoStepSubqueryIntervalFn: func(int64) int64 { return subqueryStep.Milliseconds() },
+		engine, _ = e.engines.LoadOrStore(kind, promql.NewEngine(promql.EngineOpts{
+			MaxSamples: int(kind.points), Timeout: query.MaxTimeout + time.Minute, Parser: language, EnableAtModifier: true, EnableNegativeOffset: true,
+			NoStepSubqueryIntervalFn: func(int64) int64 { return subqueryStep.Milliseconds() }, EnableDelayedNameRemoval: dropsNamesLate,
 		}))
 	}
 	return engine.(*promql.Engine)
@@ -95,8 +107,10 @@ type Request struct {
 	Step      time.Duration
 	// Lookback is how far back a selector looks for a sample, five minutes if it is zero.
 	Lookback time.Duration
-	// NoCache evaluates every step of a range query.
+	// NoCache uses nothing that earlier queries have left.
 	NoCache bool
+	// DropsNamesLate is Prometheus's feature promql-delayed-name-removal.
+	DropsNamesLate bool
 }
 
 // Result is the answer to a query.
@@ -140,7 +154,11 @@ func (e *Engine) evaluate(ctx context.Context, tenant query.Tenant, req Request,
 		req.Lookback = defaultLookback
 	}
 	result.Reading, err = e.store.ReadSamples(ctx, tenant, req.SampleRequest, func(ctx context.Context, r *query.SampleReader) error {
-		s := &snapshot{ctx: ctx, reader: r, lookback: req.Lookback.Milliseconds()}
+		s := &snapshot{ctx: ctx, reader: r, lookback: req.Lookback.Milliseconds(), tenant: tenant.ID, dataset: req.Dataset}
+		if !req.NoCache {
+			s.known = e.known.current()
+		}
+		defer func() { e.recalledSeries.Add(s.recalled) }()
 		finish := func(o outcome) error {
 			result.Warnings, result.Infos = o.warnings, o.infos
 			return use(o.value, r)
@@ -207,7 +225,7 @@ func executionError(cause error) error {
 }
 
 func (e *Engine) prepare(s *snapshot, req Request) (promql.Query, error) {
-	engine, options := e.engineFor(s.reader.MemoryLimit()), promql.NewPrometheusQueryOpts(false, req.Lookback)
+	engine, options := e.engineFor(s.reader.MemoryLimit(), req.DropsNamesLate), promql.NewPrometheusQueryOpts(false, req.Lookback)
 	if req.Step > 0 {
 		return engine.NewRangeQuery(s.ctx, s, options, req.Expr, req.Time, req.End, req.Step)
 	}

@@ -1,6 +1,7 @@
 package prom
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"math/bits"
@@ -15,6 +16,8 @@ type seriesOrder struct {
 	// texts has each series' names and values, each ended by a zero, in pages.
 	texts [][]byte
 	page  []byte
+	// hasZeros says that some label has a zero byte of its own.
+	hasZeros bool
 }
 
 type sortEntry struct {
@@ -35,9 +38,10 @@ func (o *seriesOrder) add(labels []series.Label) {
 		o.page = append(append(append(append(o.page, l.Name...), 0), l.Value...), 0)
 	}
 	o.texts = append(o.texts, o.page[len(o.page)-size:])
+	o.hasZeros = o.hasZeros || bytes.Count(o.texts[len(o.texts)-1], []byte{0}) > 2*len(labels)
 }
 
-// sorted returns the series' numbers. Their order is that of labels.Compare, unless a label has a zero byte.
+// sorted returns the series' numbers. Their order is that of labels.Compare, unless hasZeros is set.
 func (o *seriesOrder) sorted() []sortEntry {
 	entries := make([]sortEntry, len(o.texts))
 	for i := range entries {

@@ -6,6 +6,7 @@ import (
 	"mime"
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/prometheus/common/model"
@@ -114,6 +115,21 @@ func (p *params) limit() int {
 		return math.MaxInt
 	}
 	return limit
+}
+
+// dropsNamesLate reads enable_feature, which takes the names of Prometheus's flag.
+func (p *params) dropsNamesLate() (asked bool) {
+	const parameter = "enable_feature"
+	for name := range strings.SplitSeq(strings.Join(p.Form[parameter], ","), ",") {
+		switch name {
+		case "promql-delayed-name-removal":
+			asked = true
+		case "", "promql-experimental-functions", "promql-duration-expr", "promql-extended-range-selectors", "promql-binop-fill-modifiers": // They are always on.
+		default:
+			p.refuse(parameter, "the feature %.64q is not supported", name)
+		}
+	}
+	return asked
 }
 
 func (p *params) selectors() [][]*labels.Matcher {

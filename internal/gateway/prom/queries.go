@@ -55,7 +55,6 @@ func (e *Engine) serveRange(r *http.Request, tenant query.Tenant) (http.Handler,
 	p := paramsOf(r)
 	p.require("start", "end", "step")
 	req := Request{Time: p.time("start", earliest), End: p.time("end", latest), Step: p.duration("step")}
-	req.NoCache = strings.Contains(r.Header.Get("Cache-Control"), "no-store")
 	switch span := req.End.UnixMilli() - req.Time.UnixMilli(); {
 	case span < 0:
 		p.refuse("end", "end timestamp must not be before start time")
@@ -69,6 +68,7 @@ func (e *Engine) serveRange(r *http.Request, tenant query.Tenant) (http.Handler,
 
 func (e *Engine) serveQuery(p *params, tenant query.Tenant, req Request) (http.Handler, error) {
 	req.SampleRequest, req.Expr, req.Lookback = p.sampleRequest(), p.Form.Get("query"), p.duration("lookback_delta")
+	req.NoCache, req.DropsNamesLate = strings.Contains(p.Header.Get("Cache-Control"), "no-store"), p.dropsNamesLate()
 	limit := p.limit()
 	if p.err != nil {
 		return nil, p.err

@@ -3,7 +3,6 @@ package prom
 import (
 	"slices"
 	"sort"
-	"sync"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -11,7 +10,6 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/lanternwatch/shardlog/internal/query"
-	"github.com/lanternwatch/shardlog/internal/query/memo"
 	"github.com/lanternwatch/shardlog/internal/query/series"
 	"github.com/lanternwatch/shardlog/internal/quota"
 )
@@ -20,13 +18,11 @@ import (
 // near it. So the steps of the last answer are used again up to the first one whose blocks have changed in any way, and the
 // answer is still exactly that of its own snapshot (journal/promql-steps.md).
 
-// keptFor bounds how long the labels of deleted samples stay in a node's memory.
-const keptFor = 30 * time.Minute
-
 type stepsKey struct {
 	tenant         query.TenantID
 	dataset, expr  string
 	step, lookback time.Duration
+	dropsNamesLate bool
 	// phase is what the steps' times have over a multiple of the step.
 	phase int64
 	// limits are here so that a query which they now refuse is evaluated.
@@ -40,27 +36,6 @@ type keptSteps struct {
 	basis *query.Basis
 	// notesVary says that its warnings or infos were not those of the answer before.
 	notesVary bool
-}
-
-// stepCache is safe for concurrent use.
-type stepCache struct {
-	capacity int
-	mu       sync.Mutex
-	kept     *memo.Map[stepsKey, *keptSteps]
-}
-
-func (c *stepCache) current() *memo.Map[stepsKey, *keptSteps] {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.kept == nil {
-		c.kept = memo.New[stepsKey, *keptSteps](c.capacity)
-		time.AfterFunc(keptFor, func() {
-			c.mu.Lock()
-			defer c.mu.Unlock()
-			c.kept = nil
-		})
-	}
-	return c.kept
 }
 
 // selectorsOf returns none unless each step of the expression is a function of its own time, and of what those select near it.
@@ -101,7 +76,7 @@ func (e *Engine) runSteps(s *snapshot, tenant query.Tenant, req Request, use fun
 	last := first + (req.End.UnixMilli()-first)/step*step
 	least, greatest := promql.FindMinMaxTime(&parser.EvalStmt{Expr: expr, Start: req.Time, End: time.UnixMilli(last), Interval: req.Step, LookbackDelta: req.Lookback})
 	next := &keptSteps{last: last, basis: s.reader.Basis(selectors, least, greatest)}
-	key := stepsKey{tenant.ID, req.Dataset, req.Expr, req.Step, req.Lookback, first % step,
+	key := stepsKey{tenant.ID, req.Dataset, req.Expr, req.Step, req.Lookback, req.DropsNamesLate, first % step,
 		[3]int64{tenant.Limits.Get(quota.QuerySeries), tenant.Limits.Get(quota.QuerySamples), tenant.Limits.Get(quota.QueryMemoryBytes)}}
 
 	cache, from := e.steps.current(), first

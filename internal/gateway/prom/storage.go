@@ -3,6 +3,7 @@ package prom
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sort"
 
 	"github.com/prometheus/prometheus/model/histogram"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/query"
+	"github.com/lanternwatch/shardlog/internal/query/memo"
 	"github.com/lanternwatch/shardlog/internal/query/series"
 )
 
@@ -31,6 +33,11 @@ type snapshot struct {
 	failure  error
 	cost     cost
 	lookback int64
+	// known may be nil. recalled counts the series that were found in it.
+	known    *memo.Map[knownKey, *knownSeries]
+	tenant   query.TenantID
+	dataset  string
+	recalled int64
 	// unyielded counts the samples since the last turn, and decodedBytes is what has been charged for the longest series.
 	unyielded    int64
 	decodedBytes int64
@@ -92,25 +99,59 @@ func (q *querier) Select(_ context.Context, _ bool, hints *storage.SelectHints, 
 		set.steps += max(hints.End-hints.Start+1-cmp.Or(hints.Range, q.lookback), 0) / hints.Step
 		set.overlap = min(hints.Range/hints.Step+1, set.steps)
 	}
-	withSamples, labelCopies := hints.Func != "series", 2+int(q.cost.labelGrowth/freeLabelGrowth)
+	if err := q.fail(set.find(q.selectorOf(matchers, hints.Start, hints.End), matchers, hints.Func != "series")); err != nil {
+		return storage.ErrSeriesSet(err)
+	}
+	return set
+}
+
+// find reads the blocks, and sets selection and all.
+func (s *seriesSet) find(selector series.Selector, matchers []*labels.Matcher, withSamples bool) (err error) {
+	key, known := s.recall(matchers)
 	var builder labels.ScratchBuilder
 	var order seriesOrder
-	var err error
-	set.selection, err = q.reader.Select(q.ctx, q.selectorOf(matchers, hints.Start, hints.End), withSamples, func(found []series.Label) int {
+	var unknown []labels.Labels
+	s.selection, err = s.reader.Select(s.ctx, selector, withSamples, &known.index, func(found []series.Label) int {
 		builder.Reset()
 		for _, l := range found {
 			builder.Add(l.Name, l.Value)
 		}
-		s := oneSeries{set, builder.Labels(), len(set.all)}
-		set.all = append(set.all, s)
+		unknown = append(unknown, builder.Labels())
 		order.add(found)
-		return bytesPerSeries + labelCopies*int(s.labels.ByteSize()) + int(q.cost.labelBytes) + int(set.steps)*bytesPerPoint
+		return s.bytesOf(unknown[len(unknown)-1])
 	})
-	if err := q.fail(err); err != nil {
-		return storage.ErrSeriesSet(err)
+	if err != nil {
+		return err
 	}
-	set.order = order.sorted()
-	return set
+	others := make([]oneSeries, len(unknown))
+	for i, e := range order.sorted() {
+		others[i] = oneSeries{s, unknown[e.series], len(known.labels) + e.series}
+	}
+	if order.hasZeros {
+		slices.SortFunc(others, func(a, b oneSeries) int { return labels.Compare(a.labels, b.labels) })
+	}
+	s.all = known.merge(s, others)
+	recalledBytes := 0
+	for _, one := range s.all {
+		if one.number < len(known.labels) {
+			recalledBytes += s.bytesOf(one.labels)
+		}
+	}
+	if err := s.reader.Charge(int64(recalledBytes)); err != nil {
+		return err
+	}
+	s.recalled += int64(len(s.all) - len(unknown))
+	if s.known != nil && known.isOutdated(len(s.all), len(unknown)) {
+		learned, bytes := learn(s.all, s.selection)
+		s.known.Put(key, learned, bytes+len(key.selector))
+	}
+	return nil
+}
+
+// bytesOf is the memory that the engine takes for a series.
+func (s *seriesSet) bytesOf(l labels.Labels) int {
+	labelCopies := 2 + int(s.cost.labelGrowth/freeLabelGrowth)
+	return bytesPerSeries + labelCopies*int(l.ByteSize()) + int(s.cost.labelBytes) + int(s.steps)*bytesPerPoint
 }
 
 func (q *querier) LabelValues(_ context.Context, name string, _ *storage.LabelHints, matchers ...*labels.Matcher) ([]string, annotations.Annotations, error) {
@@ -125,8 +166,7 @@ func (q *querier) LabelNames(ctx context.Context, hints *storage.LabelHints, mat
 type seriesSet struct {
 	*snapshot
 	selection *series.Selection
-	all       []oneSeries
-	order     []sortEntry
+	all       []oneSeries // in the order of their labels
 	passed    int
 	// The engine evaluates each series at so many steps, and a sample is in the windows of overlap of those.
 	steps, overlap int64
@@ -137,7 +177,7 @@ func (s *seriesSet) Next() bool {
 	return s.passed <= len(s.all)
 }
 
-func (s *seriesSet) At() storage.Series                { return &s.all[s.order[s.passed-1].series] }
+func (s *seriesSet) At() storage.Series                { return &s.all[s.passed-1] }
 func (s *seriesSet) Err() error                        { return nil }
 func (s *seriesSet) Warnings() annotations.Annotations { return nil }
 

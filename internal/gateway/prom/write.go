@@ -65,6 +65,9 @@ func (s written) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
 	if tally.Exemplars > 0 {
 		h.Set("Shardlog-Warning", fmt.Sprintf("%d exemplars were not saved, since they are not supported", tally.Exemplars))
 	}
+	if tally.StartTimes > 0 {
+		h.Add("Shardlog-Warning", fmt.Sprintf("%d start timestamps were not saved, since they are not supported", tally.StartTimes))
+	}
 	if tally.Rejected > 0 {
 		leftOut = append(leftOut, fmt.Sprintf("%d bad samples: %s", tally.Rejected, tally.Reason))
 	}

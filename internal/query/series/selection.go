@@ -16,6 +16,8 @@ type Label struct{ Name, Value string }
 type Selection struct {
 	// WithoutSamples has it find only which series have samples.
 	WithoutSamples bool
+	// Known, which is only read, has series that keep its numbers and are not announced. Others are numbered after all of those.
+	Known block.SeriesIndex
 	// Repeats counts the samples that Decode has left out.
 	Repeats int
 
@@ -23,6 +25,9 @@ type Selection struct {
 	onSeries func(labels []Label)
 	index    block.SeriesIndex
 	samples  int64
+	// foundKnown has a bit for each known series that has been found, and recalled counts those.
+	foundKnown []uint64
+	recalled   int
 
 	// pages hold the pieces, and places has each one's. Decode sorts those by series, and then ends has where each series' end.
 	pages     [][]byte
@@ -59,22 +64,50 @@ func NewSelection(matchers []Matcher, onSeries func(labels []Label)) *Selection 
 }
 
 // Series counts those that have been found.
-func (s *Selection) Series() int { return s.index.Len() }
+func (s *Selection) Series() int { return s.recalled + s.index.Len() }
+
+// HasKnown reports whether the known series with a number has been found.
+func (s *Selection) HasKnown(number int) bool {
+	return number/64 < len(s.foundKnown) && s.foundKnown[number/64]>>(number%64)&1 != 0
+}
+
+// IDs returns those of all series that have a number, by that.
+func (s *Selection) IDs() []block.SeriesID { return s.index.AppendIDs(s.Known.AppendIDs(nil)) }
+
+// number returns a series' number, and whether it is to be announced.
+func (s *Selection) number(id block.SeriesID) (number uint32, isNew bool) {
+	number, isKnown := s.Known.Find(id)
+	if !isKnown {
+		number, isNew = s.index.Number(id)
+		return uint32(s.Known.Len()) + number, isNew
+	}
+	if s.foundKnown == nil {
+		s.foundKnown = make([]uint64, s.Known.Len()/64+1)
+	}
+	word := &s.foundKnown[number/64]
+	s.recalled += int(^*word >> (number % 64) & 1)
+	*word |= 1 << (number % 64)
+	return number, false
+}
 
 // Samples counts those that have been found, repeats included.
 func (s *Selection) Samples() int64 { return s.samples }
 
 // Size is the memory that the selection holds, in bytes.
 func (s *Selection) Size() int {
-	return s.index.Size() + s.pageBytes + 12*(cap(s.places)+len(s.places))
+	return s.index.Size() + 5*s.Known.Len() + s.pageBytes + 12*(cap(s.places)+len(s.places))
 }
 
 // Add takes the matching series of a block. isCut says that the block may have times that are not visible.
 func (s *Selection) Add(v *block.VisibleSeries, isCut bool) error {
 	s.added = s.added[:0]
+	likely := &s.index
+	if s.Known.Len() > s.index.Len() {
+		likely = &s.Known
+	}
 	for _, span := range s.in(v.SeriesTable) {
 		for i := int(span.From); i < int(span.To); i++ {
-			s.index.Expect(v.IDs[:span.To], i, int(span.From))
+			likely.Expect(v.IDs[:span.To], i, int(span.From))
 			chunk, count, err := s.visibleChunk(v, i, isCut)
 			if err != nil {
 				return err
@@ -82,7 +115,7 @@ func (s *Selection) Add(v *block.VisibleSeries, isCut bool) error {
 			if count == 0 {
 				continue
 			}
-			number, isNew := s.index.Number(v.IDs[i])
+			number, isNew := s.number(v.IDs[i])
 			if isNew {
 				s.added = append(s.added, uint32(i))
 			}
@@ -178,7 +211,7 @@ func (s *Selection) announce(t *block.SeriesTable, some []uint32) {
 }
 
 func (s *Selection) sortPlaces() {
-	ends, sorted := make([]uint32, s.Series()+2), make([]place, len(s.places))
+	ends, sorted := make([]uint32, s.Known.Len()+s.index.Len()+2), make([]place, len(s.places))
 	for _, p := range s.places {
 		ends[p.series+2]++
 	}

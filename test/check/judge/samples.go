@@ -73,6 +73,7 @@ func (v *Verdict) checkSamples() {
 		v.require(path, paths[path])
 	}
 	v.require("a range query reused steps", int(v.counters()["query_reused_steps_total"]))
+	v.require("a query recalled its series", int(v.counters()["query_recalled_series_total"]))
 	v.require("blocks of samples were merged", int(v.counters()["compaction_sample_blocks_total"]))
 	v.require("a query passed over repeated samples", int(v.counters()["query_repeated_samples_total"]))
 }
