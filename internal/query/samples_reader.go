@@ -3,6 +3,7 @@ package query
 import (
 	"context"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/admit/sched"
@@ -73,7 +74,11 @@ func (r *SampleReader) Select(ctx context.Context, s series.Selector, withSample
 	kept, charged := 0, 0
 	found := series.NewSelection(s.Matchers, func(labels []series.Label) { kept += onSeries(labels) })
 	found.WithoutSamples, found.Known, r.selections = !withSamples, *known, append(r.selections, found)
-	err := r.each(ctx, r.partsOf(&s), func(ctx context.Context, b *scan.SampleBlock) error {
+	parts := r.partsOf(&s)
+	if found.OnlyLatest = s.OnlyLatest; s.OnlyLatest {
+		slices.Reverse(parts)
+	}
+	err := r.each(ctx, parts, func(ctx context.Context, b *scan.SampleBlock) error {
 		err := addBlock(ctx, found, b)
 		if err == nil {
 			err = r.limits.Check(quota.QuerySeries, r.series+int64(found.Series()))

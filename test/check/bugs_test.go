@@ -200,6 +200,7 @@ var plantedBugs = []plantedBug{
 	{history.Samples, "a range query keeps the steps of deleted samples", "query/samples_basis.go",
 		"b.lastDelete = deletes[len(deletes)-1].Position", "_ = deletes", scrapes + " --duration=60s"},
 	{history.Samples, "a query recalls another series' labels", "gateway/prom/known.go", "ids[s.number]", "ids[(s.number+1)%len(ids)]", scrapes},
+	{history.Samples, "an instant query stops at the first block that has a series", "query/series/selection.go", "s.reached[number] > time", "s.reached[number] > 0", scrapes},
 	{history.Samples, "the lesser of two samples wins", "block/samples.go",
 		"CompareValues(values[b], values[a]) > 0", "CompareValues(values[b], values[a]) < 0", scrapes},
 	{history.Samples, "SQL looks for repeats in each node's shards alone", "query/leaf/samples.go", "return ErrSamplesApart", "return nil", scrapes + " --duration=40s"},

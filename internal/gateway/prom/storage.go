@@ -99,7 +99,10 @@ func (q *querier) Select(_ context.Context, _ bool, hints *storage.SelectHints, 
 		set.steps += max(hints.End-hints.Start+1-cmp.Or(hints.Range, q.lookback), 0) / hints.Step
 		set.overlap = min(hints.Range/hints.Step+1, set.steps)
 	}
-	if err := q.fail(set.find(q.selectorOf(matchers, hints.Start, hints.End), matchers, hints.Func != "series")); err != nil {
+	selector := q.selectorOf(matchers, hints.Start, hints.End)
+	// A plain selector at one time looks back for one sample. A smoothed one also looks ahead.
+	selector.OnlyLatest = hints.Range == 0 && hints.Step == 0 && hints.End-hints.Start+1 == q.lookback && hints.Func != "series"
+	if err := q.fail(set.find(selector, matchers, hints.Func != "series")); err != nil {
 		return storage.ErrSeriesSet(err)
 	}
 	return set

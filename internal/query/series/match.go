@@ -23,6 +23,8 @@ type Selector struct {
 	Matchers []Matcher
 	// Least and Greatest bound their times in milliseconds, inclusive.
 	Least, Greatest int64
+	// OnlyLatest picks just the last of each series' samples in those times.
+	OnlyLatest bool
 }
 
 // Keys returns ranges that cover the keys of all series that match.

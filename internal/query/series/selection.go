@@ -16,6 +16,8 @@ type Label struct{ Name, Value string }
 type Selection struct {
 	// WithoutSamples has it find only which series have samples.
 	WithoutSamples bool
+	// OnlyLatest is as in a Selector. It saves most if the newest blocks are added first.
+	OnlyLatest bool
 	// Known, which is only read, has series that keep its numbers and are not announced. Others are numbered after all of those.
 	Known block.SeriesIndex
 	// Repeats counts the samples that Decode has left out.
@@ -28,6 +30,8 @@ type Selection struct {
 	// foundKnown has a bit for each known series that has been found, and recalled counts those.
 	foundKnown []uint64
 	recalled   int
+	// reached has, with OnlyLatest and by a series' number, a time that its last sample is not before.
+	reached []int64
 
 	// pages hold the pieces, and places has each one's. Decode sorts those by series, and then ends has where each series' end.
 	pages     [][]byte
@@ -95,7 +99,7 @@ func (s *Selection) Samples() int64 { return s.samples }
 
 // Size is the memory that the selection holds, in bytes.
 func (s *Selection) Size() int {
-	return s.index.Size() + 5*s.Known.Len() + s.pageBytes + 12*(cap(s.places)+len(s.places))
+	return s.index.Size() + 5*s.Known.Len() + 8*cap(s.reached) + s.pageBytes + 12*(cap(s.places)+len(s.places))
 }
 
 // Add takes the matching series of a block. isCut says that the block may have times that are not visible.
@@ -108,6 +112,9 @@ func (s *Selection) Add(v *block.VisibleSeries, isCut bool) error {
 	for _, span := range s.in(v.SeriesTable) {
 		for i := int(span.From); i < int(span.To); i++ {
 			likely.Expect(v.IDs[:span.To], i, int(span.From))
+			if s.OnlyLatest && s.hasLater(v.IDs[i], v.Greatest) {
+				continue
+			}
 			chunk, count, err := s.visibleChunk(v, i, isCut)
 			if err != nil {
 				return err
@@ -118,6 +125,10 @@ func (s *Selection) Add(v *block.VisibleSeries, isCut bool) error {
 			number, isNew := s.number(v.IDs[i])
 			if isNew {
 				s.added = append(s.added, uint32(i))
+			}
+			if s.OnlyLatest {
+				s.reached = append(s.reached, make([]int64, max(int(number)+1-len(s.reached), 0))...)
+				s.reached[number] = max(s.reached[number], chunk.FirstTime(), v.Least)
 			}
 			if !s.WithoutSamples {
 				s.samples += int64(count)
@@ -130,6 +141,16 @@ func (s *Selection) Add(v *block.VisibleSeries, isCut bool) error {
 		s.announce(v.SeriesTable, some)
 	}
 	return nil
+}
+
+// hasLater reports whether a series is known to have a sample after a time.
+func (s *Selection) hasLater(id block.SeriesID, time int64) bool {
+	number, found := s.Known.Find(id)
+	if !found {
+		number, found = s.index.Find(id)
+		number += uint32(s.Known.Len())
+	}
+	return found && int(number) < len(s.reached) && s.reached[number] > time
 }
 
 // visibleChunk returns a chunk without hidden rows, and how many of its samples have visible times.
@@ -254,6 +275,9 @@ func (s *Selection) Decode(series int, into *block.Samples) error {
 		all := into.Len()
 		into.Join(0, before)
 		s.Repeats += all - into.Len()
+	}
+	if s.OnlyLatest && into.Len() > 1 {
+		into.Trim(0, into.Times[into.Len()-1], block.MaxMillis)
 	}
 	return nil
 }

@@ -1,9 +1,11 @@
 package series
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -134,6 +136,45 @@ func TestASelectionHasEachVisibleSampleOfItsSeriesOnce(t *testing.T) {
 	}
 	if found == 0 {
 		t.Error("no selection had a repeat")
+	}
+}
+
+func TestASelectionOfTheLatestSamplesHasJustThose(t *testing.T) {
+	passedOver := 0
+	for seed := range uint64(300) {
+		r := rand.New(rand.NewPCG(seed, 3))
+		blocks := randomBlocks(t, r)
+		for i := range blocks {
+			blocks[i].Least += r.Int64N(2) * r.Int64N(60)
+		}
+		all, latest := NewSelection(nil, func([]Label) {}), NewSelection(nil, func([]Label) {})
+		for i, b := range blocks {
+			if err := all.Add(&b.VisibleSeries, true); err != nil {
+				t.Fatal(err)
+			}
+			if i == int(seed%4) { // Those so far are known, and so have the same numbers in both.
+				for _, id := range all.IDs() {
+					latest.Known.Number(id)
+				}
+			}
+		}
+		latest.OnlyLatest = true
+		for _, b := range slices.Backward(blocks) {
+			if err := latest.Add(&b.VisibleSeries, true); err != nil {
+				t.Fatal(err)
+			}
+		}
+		var whole, last block.Samples
+		for number, id := range all.IDs() {
+			err := errors.Join(all.Decode(number, &whole), latest.Decode(slices.Index(latest.IDs(), id), &last))
+			if want := whole.Slice(whole.Len()-1, whole.Len()); err != nil || !reflect.DeepEqual(last, want) || latest.Series() != all.Series() {
+				t.Fatalf("seed %d: a series has %v, want %v: %v", seed, last, want, err)
+			}
+		}
+		passedOver += int(all.Samples() - latest.Samples())
+	}
+	if passedOver == 0 {
+		t.Error("no sample was passed over")
 	}
 }
 

@@ -49,7 +49,7 @@ func (d *Driver) samplingClients(withWriters bool) []client {
 	clients := []client{
 		onceThere(time.Second, 4, d.readSamplesInPromQL), onceThere(time.Second, 4, d.readSamplesInSQL),
 		onceThere(time.Second, 4, d.countSamples), onceThere(300*time.Millisecond, 8, d.compareSeries), onceThere(time.Second, 1, d.watchSamples),
-		onceThere(300*time.Millisecond, 8, d.refreshPanel),
+		onceThere(300*time.Millisecond, 8, d.refreshPanel), onceThere(300*time.Millisecond, 8, d.readLatestSamples),
 	}
 	if !withWriters {
 		return clients
@@ -209,6 +209,25 @@ func (d *Driver) refreshPanel(rng *rand.Rand, l *lane) {
 	})
 	op.Sampling.Steps = [2]int{first, last}
 	d.recordPoints(op, result)
+}
+
+// readLatestSamples asks for each series' last sample by some scrape. That also says that there is none after it.
+func (d *Driver) readLatestSamples(rng *rand.Rand, l *lane) {
+	at := 1 + rng.IntN(int(l.scraper.last.Load())+3)
+	op, result := d.askPromQL(rng, l, url.Values{"query": {"scraped"}, "lookback_delta": {"1d"}, "time": {timeOf(at).Format(time.RFC3339)}})
+	latest := 0
+	for _, series := range result {
+		latest = max(latest, int(number(series.Value[1]))/100)
+	}
+	var found finding
+	for _, series := range result {
+		// The series that is deleted may have lost that scrape, and kept an earlier one.
+		if v := number(series.Value[1]); int(v)/100 == latest {
+			found.add(series.Metric["series"], timeOf(latest), v, 1)
+		}
+	}
+	op.Sampling.Steps, op.Sampling.Found = [2]int{latest, at}, found.texts()
+	d.record.Add(op)
 }
 
 func (d *Driver) recordPoints(op *history.Op, result []promSeries) {
