@@ -75,7 +75,8 @@ func (r *SampleReader) Select(ctx context.Context, s series.Selector, withSample
 	found := series.NewSelection(s.Matchers, func(labels []series.Label) { kept += onSeries(labels) })
 	found.WithoutSamples, found.Known, r.selections = !withSamples, *known, append(r.selections, found)
 	parts := r.partsOf(&s)
-	if found.OnlyLatest = s.OnlyLatest; s.OnlyLatest {
+	found.OnlyLatest = s.OnlyLatest
+	if s.OnlyLatest {
 		slices.Reverse(parts)
 	}
 	err := r.each(ctx, parts, func(ctx context.Context, b *scan.SampleBlock) error {

@@ -28,7 +28,8 @@ func Affinity(format event.Format, data []byte) (least uint64, has bool) {
 	if format == event.RemoteWrite2 {
 		var symbols []uint64
 		_ = each(data, tagSymbol, func(text []byte) error { // What came before an error will do, here and below.
-			if symbols = append(symbols, xxh3.Hash(text)); len(symbols) == mostSymbols {
+			symbols = append(symbols, xxh3.Hash(text))
+			if len(symbols) == mostSymbols {
 				return errEnough
 			}
 			return nil
@@ -37,7 +38,8 @@ func Affinity(format event.Format, data []byte) (least uint64, has bool) {
 	}
 	least, count := math.MaxUint64, 0
 	_ = each(data, wanted, func(series []byte) error {
-		if least, count = min(least, hashOf(series)), count+1; count == mostSeries {
+		least, count = min(least, hashOf(series)), count+1
+		if count == mostSeries {
 			return errEnough
 		}
 		return nil
