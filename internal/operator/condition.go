@@ -17,6 +17,8 @@ type Condition struct {
 	Cordon string `json:"cordon,omitempty"`
 	// Stalled is the share of the time in which the process has lately not run.
 	Stalled float64 `json:"stalled"`
+	// Load is the share of its machine's processors that is not idle, from an ingest node that has lately measured it.
+	Load *float64 `json:"load,omitempty"`
 	// Spare is how much more a log node's tenants may keep on it, in bytes. It may be negative.
 	Spare *int64 `json:"spare,omitempty"`
 	// MemoryBytes is its budget.
