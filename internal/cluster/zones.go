@@ -79,14 +79,15 @@ func (z Zones) String() string {
 }
 
 // UsualCount returns how many nodes of a role these hosts get by default. The roles that handle
-// events run on every host. Log nodes all talk to each other, and like retention workers have little to do.
+// events run on every host. Log nodes and retention workers have little to do, and log nodes all talk to each
+// other, so their packets grow with the square of their number. See journal/runs/where-the-time-goes.md.
 func (z Zones) UsualCount(role Role) (count int) {
-	const fewInAZone = 3
+	const fewInAZone, hostsForEach = 3, 4
 	if role != Log && role != Retention {
 		return len(z)
 	}
 	for _, hosts := range z.Hosts() {
-		count += min(len(hosts), fewInAZone)
+		count += max(min(len(hosts), fewInAZone), (len(hosts)+hostsForEach-1)/hostsForEach)
 	}
 	return count
 }

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"maps"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -41,6 +42,18 @@ func TestPlansSurviveAZoneOrSayWhyNot(t *testing.T) {
 	for _, zones := range [][]string{{"x"}, {"x", ""}, {"x", "y"}} {
 		if _, err := PairZones([]string{"a", "a"}, zones); err == nil {
 			t.Errorf("%q were taken", zones)
+		}
+	}
+}
+
+func TestLogNodesGrowMoreSlowlyThanHosts(t *testing.T) {
+	for hosts, want := range map[int]int{6: 6, 12: 9, 36: 9, 64: 18} {
+		zones := Zones{}
+		for i := range hosts {
+			zones[strconv.Itoa(i)] = strconv.Itoa(i % 3)
+		}
+		if got := zones.UsualCount(Log); got != want {
+			t.Errorf("%d hosts get %d log nodes, want %d", hosts, got, want)
 		}
 	}
 }
