@@ -189,6 +189,8 @@ These are one story, oldest first.
 | [Zones](zones.md) | One rule keeps a zone to a minority, dead or alive. `plan` takes many shards. | Stands. |
 | [The burst](burst.md) | Quiet shards queue for their checkpoints, and a batch waits only for its own handover. | Stands. |
 | [Large fleets](large-fleets.md) | Let subscriptions rest, and put timers in step. | Stands. |
+| [Reads with witnesses](reads-with-witnesses.md) | The client asks the sequencer and a follower at once, so a read takes one round trip. | Stands. |
+| [Relieving a full host](relieving-a-full-host.md) | Its ingest node stops gathering batches, and its queries stay. | Stands. |
 | [Real machines](real-machines.md) | What runs on many machines showed, up to 40M events/s. | Findings. [Scaling](runs/scaling.md) has the runs. |
 | [The benchmark](benchmark.md) | Events are a pure function of a seed, so the oracle keeps none. | Stands. |
 | [The checker](checker.md) | Record what clients see under faults, and judge it against the contract. | Stands. |
@@ -216,5 +218,6 @@ These are one story, oldest first.
 | [The check of the final code](runs/check-of-the-final-code.md) | An independent check of zones, upgrades, Kafka, sign-in, S3, lookup tables, old data and the shorter manual |
 | [The check of coded blobs](runs/check-of-coded-blobs.md) | An independent check of erasure coding, deletes in views, names, 300 processes and all planted bugs |
 | [Reference runs after ab18a17](runs/reference-after-ab18a17.md) | `steady`, `rules`, `whale` and `varied`, beside ab18a17 |
+| [Faults on real machines](runs/faults-on-real-machines.md) | 5.6M events/s on 72 cores through a hung disk, a cut zone, an upgrade and a loss of power |
 | [Three zones on real machines](runs/zones-on-real-machines.md) | 5.6M events/s on 72 cores, a lost zone and a rolling upgrade |
 | [A review of summaries, receipts and ticks](runs/review-of-summaries-receipts-and-ticks.md) | An independent reading of those, of tombstones and samples, and of the changed tests |

@@ -12,6 +12,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/base/elastic"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/blob/blobclient"
 	"github.com/lanternwatch/shardlog/internal/blob/blobhealth"
@@ -95,6 +96,11 @@ func (n *node) connectLog() {
 	// The founders may all be gone by now, so look for the control log on later nodes too.
 	client.SetMembers(logMembers.listed(n.file))
 	logMembers.watch(n, client.SetMembers)
+	n.watchers.Version = append(n.watchers.Version, func(active version.Cluster) {
+		if active >= version.V4 {
+			client.UseWitnesses()
+		}
+	})
 	n.clock = clock.New(n.now, client.Time)
 	if !n.self.Role.Stores() {
 		n.tasks = append(n.tasks, n.clock.Run)

@@ -82,7 +82,9 @@ func Start(o Options) (*Cluster, error) {
 
 // Client returns a new client, which the caller must close.
 func (c *Cluster) Client() *logclient.Client {
-	return logclient.New(logclient.Config{Cluster: c.spec, RPC: credentials}, slog.New(slog.DiscardHandler), nil)
+	client := logclient.New(logclient.Config{Cluster: c.spec, RPC: credentials}, slog.New(slog.DiscardHandler), nil)
+	client.UseWitnesses()
+	return client
 }
 
 // AwaitReady waits for every node. All must be running.

@@ -58,6 +58,9 @@ func (s *sequencer) serve(q *request) {
 			s.waiters = append(s.waiters, *q)
 		}
 	default:
+		if s.answerProvisionally(q) {
+			return
+		}
 		q.Payload = append([]byte(nil), q.Payload...)
 		s.readRequests = append(s.readRequests, readRequest{*q, s.asked + 1, s.node.now})
 		s.markDirty()

@@ -43,6 +43,8 @@ type request struct {
 	session *Session
 	// unfinished is a read's page so far, if it has had to wait for a chunk.
 	unfinished *unfinishedPage
+	// claim goes with the answer to a read that no round has confirmed.
+	claim protocol.Claim
 }
 
 type unfinishedPage struct {
@@ -59,7 +61,7 @@ func (n *Node) reply(q *request, p protocol.Reply) {
 	if len(s.out) == 0 {
 		n.talking = append(n.talking, s)
 	}
-	p.ID = q.ID
+	p.ID, p.Claim = q.ID, q.claim
 	s.out = p.Append(s.out)
 }
 
@@ -115,6 +117,8 @@ func (n *Node) serve(q *request) {
 		n.decline(q, protocol.StatusRefused, fmt.Sprintf("there is no shard %d", q.Shard))
 	case q.session.open > maxSessionRequests:
 		n.decline(q, protocol.StatusBusy, "too many requests on one connection")
+	case q.Op == protocol.OpWitness:
+		n.testify(q, r)
 	case r == nil || r.seq == nil:
 		n.redirect(q, r)
 	default:

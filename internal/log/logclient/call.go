@@ -39,6 +39,10 @@ type call struct {
 	reply     protocol.Reply
 	// wanted is the highest position that other calls have shown a subscription's log to have.
 	wanted logtypes.Position
+	// inquiry is set for a try whose answer may be provisional, and for the calls to its witnesses.
+	inquiry *inquiry
+	// unproven is set once witnesses have failed to bear a reply out.
+	unproven bool
 }
 
 func (k *call) err() error {
@@ -78,6 +82,7 @@ func (c *Client) abandon(k *call) string {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	k.abandoned = true
+	k.endInquiry()
 	if k.Op == protocol.OpFollow {
 		c.unsubscribe(k)
 	}
@@ -92,6 +97,7 @@ func (c *Client) abandon(k *call) string {
 
 // dispatch and the functions below it need c.mu.
 func (c *Client) dispatch(k *call) {
+	k.endInquiry()
 	if k.abandoned {
 		return
 	}
@@ -109,10 +115,16 @@ func (c *Client) dispatch(k *call) {
 		c.retry(k, "no log node can be reached")
 		return
 	}
+	c.beginInquiry(k, n)
+	c.assign(k, n)
+	c.sendInTime(k)
+}
+
+// assign makes a call pending at a node, which is dialled if need be.
+func (c *Client) assign(k *call, n *node) {
 	c.lastID++
 	k.ID = c.lastID
 	n.take(k)
-	c.sendInTime(n, k)
 	if !n.running {
 		n.running = true
 		c.goroutines.Go(func() { c.run(n) })
@@ -144,6 +156,11 @@ func (c *Client) guess(k *call) *node {
 }
 
 func (c *Client) retry(k *call, why string) {
+	if k.Op == protocol.OpWitness {
+		c.weigh(k.inquiry)
+		return
+	}
+	k.endInquiry()
 	c.retries.Inc()
 	k.tries++
 	k.why = why
@@ -183,6 +200,10 @@ func (c *Client) onReply(n *node, p *protocol.Reply) {
 		return
 	}
 	n.release(k)
+	if k.Op == protocol.OpWitness {
+		c.onTestimony(k, n, p)
+		return
+	}
 	switch p.Status {
 	case protocol.StatusBusy:
 		c.retry(k, string(p.Payload))
@@ -198,13 +219,24 @@ func (c *Client) onReply(n *node, p *protocol.Reply) {
 		}
 		k.reply = *p
 		k.reply.Payload = slices.Clone(p.Payload)
-		if k.done == nil {
+		switch {
+		case k.done == nil:
 			c.pages.put(k)
-			return
+		case !p.Claim.IsSet():
+			c.finish(k)
+		case k.inquiry != nil:
+			c.onClaim(k)
+		default:
+			c.retry(k, "the reply was provisional, unasked")
 		}
-		c.reached(k.Shard, p.Position)
-		close(k.done)
 	}
+}
+
+// finish gives a call's reply to its caller.
+func (c *Client) finish(k *call) {
+	k.endInquiry()
+	c.reached(k.Shard, k.reply.Position)
+	close(k.done)
 }
 
 const avoidSlowNodeFor = 20 * time.Second
@@ -221,6 +253,7 @@ func (c *Client) avoid(n *node) {
 func (c *Client) redirect(k *call, from *node, payload []byte) {
 	if c.sequencers[k.Shard] == from {
 		delete(c.sequencers, k.Shard)
+		delete(c.witnesses, k.Shard)
 	}
 	if hint, ok := protocol.ParseHint(payload); ok {
 		n := c.node(hint.ID)

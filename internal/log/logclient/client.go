@@ -44,11 +44,13 @@ type Client struct {
 	cfg     Config
 	logger  *slog.Logger
 	retries prometheus.Counter
+	proofs  proofCounters
 	pages   *pageQueue
 	// control, unless it is nil, makes the calls to the control log.
 	control *Client
 	// timeFailures counts the calls of Time that have failed in a row.
-	timeFailures atomic.Uint32
+	timeFailures  atomic.Uint32
+	usesWitnesses atomic.Bool
 
 	ctx        context.Context // ends on Close
 	close      func()
@@ -57,6 +59,8 @@ type Client struct {
 	mu         sync.Mutex // guards the rest, and every node and call
 	nodes      map[placement.NodeID]*node
 	sequencers map[logtypes.Shard]*node // as last seen
+	// witnesses has the followers that each log's sequencer last named.
+	witnesses  map[logtypes.Shard][]*node
 	subscribed map[logtypes.Shard][]*call
 	resting    map[*call]struct{} // subscriptions that are at no node
 	lastID     uint64
@@ -72,6 +76,7 @@ func New(cfg Config, logger *slog.Logger, metrics prometheus.Registerer) *Client
 	c := &Client{
 		cfg: cfg, logger: logger, pages: newPageQueue(),
 		nodes: map[placement.NodeID]*node{}, sequencers: map[logtypes.Shard]*node{},
+		witnesses: map[logtypes.Shard][]*node{}, proofs: newProofCounters(metrics),
 		subscribed: map[logtypes.Shard][]*call{}, resting: map[*call]struct{}{},
 		retries: prometheus.NewCounter(prometheus.CounterOpts{
 			Name: "shardlog_log_client_retries_total", Help: "Calls to the log that had to be sent again.",
@@ -108,6 +113,7 @@ func (c *Client) SetMembers(members []log.Member) {
 		n := c.node(placement.IDOf(m.Name))
 		n.addr, n.host, n.zone, n.listed = m.Addr, m.Host, m.Zone, true
 	}
+	clear(c.witnesses)
 	c.rule = log.RuleFor(members, max(1, c.cfg.Cluster.Replicas))
 }
 

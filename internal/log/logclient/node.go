@@ -33,6 +33,8 @@ type node struct {
 	relay *node
 	// slowUntil is how long other nodes are asked first, since this one has said that it is slow.
 	slowUntil time.Time
+	// lateAt is when its testimony was last late.
+	lateAt time.Time
 	// unanswered means that something was sent since the node last spoke. It
 	// exposes a paused node even if every caller gives up before the beats run out.
 	unanswered bool

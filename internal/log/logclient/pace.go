@@ -20,8 +20,8 @@ type pace struct {
 	inBurst, inClump bool
 }
 
-// sendInTime has a call sent that a node has just taken.
-func (c *Client) sendInTime(n *node, k *call) {
+// sendInTime has a call sent that a node has just taken, together with those to its witnesses.
+func (c *Client) sendInTime(k *call) {
 	p, now := &c.pace, time.Now()
 	if k.inBurst {
 		c.flushAfter(&p.inBurst, burstEvery-time.Duration(now.UnixNano())%burstEvery)
@@ -34,7 +34,8 @@ func (c *Client) sendInTime(n *node, k *call) {
 	if p.clumpCalls > promptCalls {
 		c.flushAfter(&p.inClump, clumpLasts-now.Sub(p.clumpBegan))
 	} else {
-		n.flush()
+		k.at.flush()
+		k.inquiry.flush()
 	}
 }
 

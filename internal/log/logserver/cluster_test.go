@@ -96,6 +96,7 @@ func newCluster(t *testing.T, nodes, replicas, shards int, prepare ...func(*clus
 		c.start(n)
 	}
 	c.client = logclient.New(logclient.Config{Cluster: c.spec, RPC: credentials}, logger(), nil)
+	c.client.UseWitnesses()
 	t.Cleanup(func() { c.client.Close() })
 	c.awaitReady(c.nodes...)
 	return c

@@ -19,7 +19,7 @@ const RelayService = "log.relay.1"
 // Op is what a request asks for.
 type Op uint8
 
-// The operations. All but the last three are those of log.Log.
+// The operations. The first six are those of log.Log.
 const (
 	OpAppend Op = iota + 1
 	OpCommitted
@@ -34,6 +34,8 @@ const (
 	OpPing
 	// OpTime asks for the time that a majority of the log's replicas agree on.
 	OpTime
+	// OpWitness asks a follower for its Testimony. It needs cluster version 4.
+	OpWitness
 )
 
 // Request is one call.
@@ -47,16 +49,21 @@ type Request struct {
 	Payload  []byte
 	// Unhurried is as from log.IsUnhurried.
 	Unhurried bool
+	// Provisional lets the sequencer answer a read at once, with a Claim for the client to check. It needs cluster version 4.
+	Provisional bool
 }
 
-// unhurriedBit is added to an Op.
-const unhurriedBit = 0x80
+// These are added to an Op.
+const unhurriedBit, provisionalBit = 0x80, 0x40
 
 // Append encodes the request.
 func (q *Request) Append(dst []byte) []byte {
 	dst = append(wire.AppendUvarint(dst, q.ID), byte(q.Op))
 	if q.Unhurried {
 		dst[len(dst)-1] |= unhurriedBit
+	}
+	if q.Provisional {
+		dst[len(dst)-1] |= provisionalBit
 	}
 	dst = wire.AppendUvarint(dst, q.Shard)
 	dst = wire.AppendUvarint(dst, q.Position)
@@ -78,17 +85,17 @@ func readRequest(r *wire.Reader) Request {
 		ID: r.Uvarint(), Op: Op(r.Byte()), Shard: logtypes.Shard(r.Uvarint32()),
 		Position: logtypes.Position(r.Uvarint()), MaxBytes: r.Uvarint32(), Payload: r.Bytes(),
 	}
-	q.Op, q.Unhurried = q.Op&^unhurriedBit, q.Op&unhurriedBit != 0
-	if q.Op < OpAppend || q.Op > OpTime {
+	q.Op, q.Unhurried, q.Provisional = q.Op&^(unhurriedBit|provisionalBit), q.Op&unhurriedBit != 0, q.Op&provisionalBit != 0
+	if q.Op < OpAppend || q.Op > OpWitness {
 		r.Fail()
 	}
 	return q
 }
 
-// IsForControl reports whether a frame has nothing but pings and calls to the control log.
+// IsForControl reports whether a frame has nothing but pings, calls to the control log, and calls for testimony, which are as cheap as pings.
 func IsForControl(frame []byte) bool {
 	for r := wire.NewReader(frame); r.Len() > 0; {
-		if q := readRequest(r); r.Err() != nil || q.Op != OpPing && q.Shard != logtypes.Control {
+		if q := readRequest(r); r.Err() != nil || q.Op != OpPing && q.Op != OpWitness && q.Shard != logtypes.Control {
 			return false
 		}
 	}
@@ -123,11 +130,20 @@ type Reply struct {
 	Time     logtypes.Time
 	// Payload is a verdict, an answer, a page's entries, or what Status says.
 	Payload []byte
+	// Claim, if it is set, makes the reply void until followers have borne it out.
+	Claim Claim
 }
+
+// claimBit is added to a Status.
+const claimBit = 0x80
 
 // Append encodes the reply.
 func (p *Reply) Append(dst []byte) []byte {
 	dst = append(wire.AppendUvarint(dst, p.ID), byte(p.Status))
+	if p.Claim.IsSet() {
+		dst[len(dst)-1] |= claimBit
+		dst = p.Claim.append(dst)
+	}
 	if p.Status == StatusElsewhere {
 		dst = wire.AppendBool(dst, p.Slow)
 	}
@@ -141,6 +157,9 @@ func ParseReplies(dst []Reply, frame []byte) ([]Reply, error) {
 	r := wire.NewReader(frame)
 	for r.Len() > 0 {
 		p := Reply{ID: r.Uvarint(), Status: Status(r.Byte())}
+		if p.Status&claimBit != 0 {
+			p.Status, p.Claim = p.Status&^claimBit, readClaim(r)
+		}
 		if p.Status == StatusElsewhere {
 			p.Slow = r.Bool()
 		}

@@ -90,6 +90,15 @@ var plantedSoleVoterBugs = []plantedBug{
 	{"lead alone before the vote is durable", "core/election.go", "r.node.soleCampaigns = append(r.node.soleCampaigns, soleCampaign{r, r.election, r.ticket})", "r.lead()"},
 }
 
+// plantedWitnessBugs are in the reads whose freshness a client checks itself.
+var plantedWitnessBugs = []plantedBug{
+	{"believe a claim without a witness", "protocol/witness.go", "return (witnesses + 1) / 2", "return witnesses / 3"},
+	{"take testimony for another sequencer", "protocol/witness.go", " && t.Standing == c.Standing", ""},
+	{"claim before committing in the new epoch", "core/witness.go", " || s.seal > s.upheld", ""},
+	{"testify as a run that has been replaced", "core/witness.go", "uint64(p.incarnation)", "0"},
+	{"testify while recovering", "core/witness.go", " || r.recoveryState == recovering", ""},
+}
+
 // plantedMemberBugs are in the rules for changes of members. The random worlds must find those in the first list by themselves.
 var plantedMemberBugs, plantedScriptedMemberBugs = []plantedBug{
 	{"count the sequencer as knowing of a move before it has synced", "core/balance.go", "return s.synced >= through", "return true"},
@@ -103,7 +112,7 @@ var plantedMemberBugs, plantedScriptedMemberBugs = []plantedBug{
 }
 
 func TestPlantedBugsStillApply(t *testing.T) {
-	for _, bug := range slices.Concat(plantedBugs, plantedRecoveryBugs, plantedMemberBugs, plantedScriptedMemberBugs, plantedSoleVoterBugs) {
+	for _, bug := range slices.Concat(plantedBugs, plantedRecoveryBugs, plantedMemberBugs, plantedScriptedMemberBugs, plantedSoleVoterBugs, plantedWitnessBugs) {
 		t.Run(bug.name, func(t *testing.T) { bug.overlay(t) })
 	}
 }
@@ -121,9 +130,10 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	expectCaught(t, plantedMemberBugs, "^TestSeedsWithChangingMembers$")
 	expectCaught(t, plantedScriptedMemberBugs, "^(TestAnOldList.*|TestLogsDoNotMoveBack.*)$")
 	expectCaught(t, plantedSoleVoterBugs, "^TestASoleVoter")
+	expectCaught(t, plantedWitnessBugs, "Witness|^TestAPledge|^TestSeedsWithAnAbsentNode$", "SHARDLOG_SIM_WITNESSES=1")
 }
 
-func expectCaught(t *testing.T, bugs []plantedBug, tests string) {
+func expectCaught(t *testing.T, bugs []plantedBug, tests string, env ...string) {
 	finding := regexp.MustCompile(`(SHARDLOG_SIM_SEED=\d+ fails|seed \d+: at) .*`)
 	for _, bug := range bugs {
 		t.Run(bug.name, func(t *testing.T) {
@@ -136,7 +146,7 @@ func expectCaught(t *testing.T, bugs []plantedBug, tests string) {
 			// The short pass is a part of the long one. It spares a bug that only a script finds from waiting for all the seeds.
 			for _, seeds := range []string{"200", "10000"} {
 				cmd := exec.Command(binary, "-test.failfast", "-test.run="+tests)
-				cmd.Env = append(os.Environ(), "SHARDLOG_SIM_SEEDS="+seeds, "SHARDLOG_SIM_MEMBER_SEEDS="+seeds)
+				cmd.Env = append(slices.Concat(os.Environ(), env), "SHARDLOG_SIM_SEEDS="+seeds, "SHARDLOG_SIM_MEMBER_SEEDS="+seeds)
 				output, _ = cmd.CombinedOutput()
 				if found := finding.Find(output); found != nil {
 					t.Logf("%.200s", found)

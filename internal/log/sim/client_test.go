@@ -26,6 +26,9 @@ type call struct {
 	// floor is the highest position that any call had returned when this one began.
 	floor logtypes.Position
 	then  func(*protocol.Reply)
+	// claimed is a provisional reply that waits for more testimony than heard.
+	claimed *protocol.Reply
+	heard   []protocol.Testimony
 }
 
 func newClient(w *world, p *process) *client {
@@ -50,10 +53,25 @@ func (c *client) Send(frame []byte) {
 			c.w.failf("a request was answered twice")
 		}
 		delete(c.calls, p.ID)
-		k.check(p)
-		if k.then != nil {
-			k.then(p)
+		k.take(p)
+	}
+}
+
+// take checks a reply, unless it is provisional and has not been borne out yet.
+func (k *call) take(p *protocol.Reply) {
+	k.claimed = nil
+	if p.Claim.IsSet() {
+		if p.Claim.Lacks(k.heard) > 0 {
+			k.claimed = p
+			return
 		}
+		k.oracle.w.witnessedReads++
+	}
+	if k.Op != protocol.OpWitness {
+		k.check(p)
+	}
+	if k.then != nil {
+		k.then(p)
 	}
 }
 
@@ -113,8 +131,16 @@ func (w *world) call(h *host, o *oracle, q protocol.Request, then func(*protocol
 	if q.Op == protocol.OpAppend {
 		q.Payload = fmt.Appendf(nil, "%0*d", pick(w, 1, 20, 200), q.ID)
 	}
-	p.client.calls[q.ID] = &call{Request: q, oracle: o, floor: o.returned, then: then}
-	w.input(p, w.upTo(ms), func() { w.must(p.Serve(p.client.session, q.Append(nil))) })
+	k := &call{Request: q, oracle: o, floor: o.returned, then: then}
+	if (w.asksWitnesses || witnessesEverywhere) && (q.Op == protocol.OpCommitted || q.Op == protocol.OpRead || q.Op == protocol.OpInspect) && w.chance(0.8) {
+		w.askWitnesses(k)
+	}
+	w.submit(p, k, w.upTo(ms))
+}
+
+func (w *world) submit(p *process, k *call, delay time.Duration) {
+	p.client.calls[k.ID] = k
+	w.input(p, delay, func() { w.must(p.Serve(p.client.session, k.Append(nil))) })
 }
 
 // callNow is the workload. It asks every node that may think itself the

@@ -78,8 +78,11 @@ type world struct {
 	weather      weather
 	// witnessed has recovery plans know what the clients have seen.
 	witnessed bool
-	healed    bool
-	huntUntil time.Duration
+	// asksWitnesses has most reads take provisional answers, and witnessedReads counts those that were borne out.
+	asksWitnesses  bool
+	witnessedReads int
+	healed         bool
+	huntUntil      time.Duration
 	// oldHistoriesRun lets disks that were given up return cut off from the rest, where they may serve their
 	// own history, which clients ignore. In any other world, a reply or a record from one is a violation.
 	oldHistoriesRun bool
