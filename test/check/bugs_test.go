@@ -76,6 +76,8 @@ var plantedBugs = []plantedBug{
 		"moved = moved || seen && earlier != r.Position", "_, _ = earlier, seen\nc.hold = leaf.NewHold(c.hold.Datasets...)", kills},
 	{history.Covers, "a query does not ask the log how far it has got", "query/leaf/snapshots.go",
 		"v.committed(ctx, a.roundShard)", "0, error(nil)", cuts},
+	{history.Forward, "a new sequencer answers provisionally before its seal", "log/core/witness.go",
+		" || s.seal > s.upheld", "", "--faults=kill-sequencer --hold=1s --duration=30s --no-erasure --require=log_client_witnessed_reads_total:prompt"},
 	{history.Forward, "a query node that is cut off answers from what it has", "query/leaf/snapshots.go",
 		"committed, a.err = v.committed(ctx, a.roundShard)\n\t\tif a.err == nil {",
 		"brief, cancel := context.WithTimeout(ctx, retryPause)\ndefer cancel()\nif committed, _ = v.committed(brief, a.roundShard); true {", cuts},
