@@ -101,7 +101,8 @@ These are one story, oldest first.
 | [Parsing events](event-parser.md) | One scanner of our own, tested against a library. Lines are read by windows, key by key. A cache of whole members lost. | Stands. |
 | [Direct decoders](direct-decoders.md) | Shippers' requests go to ingest as they were sent, and become lines only to be sifted. Our own inflater. | Stands. |
 | [Joining batches](joining-batches.md) | Hold batches only if their senders are on timers, and forward them to one node. | Its probe is replaced by the next. |
-| [One tick](one-tick.md) | Small batches leave together on a tick, load never changes a route, and an overloaded node has its tenants take turns. | Stands. |
+| [One tick](one-tick.md) | Small batches leave together on a tick, load never changes a route, and an overloaded node has its tenants take turns. | Its turns are replaced by the next. |
+| [Why `fleet` collapsed](fleet-collapse.md) | Bound the batches in progress and not their rate, skip ticks when behind, and serve small batches at the door. | Stands. |
 | [Receipts, once](receipts-once.md) | Write each receipt once, into files that checkpoints share. | Stands. |
 | [Upkeep in a fleet](fleet-upkeep.md) | Let heartbeats pass clients, and share calls and wake-ups among shards. | Stands. The burst is missed. |
 | [The write path's cost](write-path-cost.md) | Share wake-ups and fsyncs, merge an event only once, and keep no idle processors. | Stands. |

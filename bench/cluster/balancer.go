@@ -19,6 +19,8 @@ const (
 	suspectAfter = 500 * time.Millisecond
 	probeTimeout = time.Second
 	probeGap     = 250 * time.Millisecond
+	// Batches wait for a silent node as long as the proxy's do. They would only come back to it through another.
+	batchesWait = 8 * time.Second
 )
 
 // A balancer spreads calls over the nodes of one role, as a load balancer would.
@@ -38,6 +40,8 @@ type backend struct {
 	url           string
 	lean          *leanPool
 	down, probing atomic.Bool
+	// heardAt is when it last answered a batch, in Unix nanoseconds.
+	heardAt atomic.Int64
 
 	mu      sync.Mutex
 	calls   context.Context // ends when the node is found dead, to free the calls that wait on it
@@ -112,7 +116,11 @@ func (b *balancer) try(ctx context.Context, be *backend, r *Request) (Reply, err
 	}
 	defer time.AfterFunc(suspectAfter, func() { b.suspect(be) }).Stop()
 	if r.Lean {
-		return be.lean.exchange(ctx, be.url, r)
+		reply, err := be.lean.exchange(ctx, be.url, r)
+		if reply.Status == http.StatusOK || reply.Status == http.StatusTooManyRequests {
+			be.heardAt.Store(time.Now().UnixNano())
+		}
+		return reply, err
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -129,8 +137,11 @@ func (b *balancer) suspect(be *backend) {
 		return
 	}
 	defer be.probing.Store(false)
-	for b.ctx.Err() == nil {
+	for began := time.Now(); b.ctx.Err() == nil; {
 		status := b.probe(be)
+		if status == 0 && time.Since(time.Unix(0, be.heardAt.Load())) < probeTimeout {
+			return // It is only busy.
+		}
 		if status == http.StatusOK {
 			if be.down.Swap(false) {
 				be.lean.client.CloseIdleConnections() // They may be to the node's last process.
@@ -147,7 +158,9 @@ func (b *balancer) suspect(be *backend) {
 			be.abandon()
 			be.calls, be.abandon = context.WithCancel(b.ctx)
 			be.mu.Unlock()
-			be.lean.abandon()
+			if time.Since(began) >= batchesWait {
+				be.lean.abandon()
+			}
 		}
 		Sleep(b.ctx.Done(), time.Now().Add(probeGap))
 	}

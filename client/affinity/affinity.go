@@ -23,7 +23,8 @@ const MaxBodyBytes = 128 << 10
 const (
 	// maxHints bounds those that a Router remembers, and maxHintBytes each one.
 	maxHints, maxHintBytes = 1 << 16, 256
-	// shunFor is how long no call is steered to an address at which one has failed, or that was tried and named no node.
+	// No call is steered for shunFor to an address at which one has failed, or that was tried and named no node. That
+	// ends once it gives a hint again: one lost connection must not scatter a node's batches, which costs it more.
 	shunFor = 30 * time.Second
 )
 
@@ -136,7 +137,7 @@ func (r *Router) LearnFrom(from string, c Call, reply http.Header) {
 	defer r.mu.Unlock()
 	known := r.addresses[from]
 	if hinted {
-		known.node = hint.From
+		known = address{node: hint.From}
 	} else if reply == nil || wanted != "" && known.node == "" {
 		known.failedAt = time.Now()
 	}

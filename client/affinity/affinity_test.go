@@ -62,6 +62,8 @@ func TestANodesAddressIsFoundAndShunnedForAWhile(t *testing.T) {
 			{"proxy", nil, 0, ""},
 			{"A", saying("b a 1"), shunFor - 1, ""},
 			{"A", saying("b a 1"), 1, "B"},
+			{"B", nil, 0, ""},
+			{"B", saying("b b 1"), 0, "B"},
 		} {
 			r.LearnFrom(step.from, c, step.reply)
 			time.Sleep(step.then)

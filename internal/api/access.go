@@ -111,24 +111,30 @@ func (s *server) authorize(r *http.Request, anyOf ...access.Scope) (control.Gran
 	if err != nil {
 		return control.Grant{}, err
 	}
-	if s.isAdmin(token) {
-		return control.Grant{}, apierr.New(apierr.Forbidden, "the admin token belongs to no tenant: use a tenant's token")
-	}
-	grant, err := permit(r.Context(), s.View, token, anyOf...)
-	if grant.TokenID != "" {
-		httpserver.NoteValidToken(r)
-	}
-	if err == nil {
-		err = checkDataset(r, grant.Datasets)
-	}
-	if err == nil {
-		err = httpserver.CountRequest(r, grant.Tenant.ID)
-	}
+	grant, err := s.authorizeToken(r.Context(), token, func(within access.Datasets) error { return checkDataset(r, within) }, anyOf...)
 	if body := httpserver.BodyOf(r); body != nil && err == nil {
 		body.CheckAtEnd(func() error {
 			_, err := s.View.Authenticate(r.Context(), token)
 			return err
 		})
+	}
+	return grant, err
+}
+
+// authorizeToken also counts the request against its tenant. mayName checks the dataset that it names.
+func (s *server) authorizeToken(ctx context.Context, token string, mayName func(access.Datasets) error, anyOf ...access.Scope) (control.Grant, error) {
+	if s.isAdmin(token) {
+		return control.Grant{}, apierr.New(apierr.Forbidden, "the admin token belongs to no tenant: use a tenant's token")
+	}
+	grant, err := permit(ctx, s.View, token, anyOf...)
+	if grant.TokenID != "" {
+		httpserver.NoteValidToken(ctx)
+	}
+	if err == nil {
+		err = mayName(grant.Datasets)
+	}
+	if err == nil {
+		err = httpserver.CountRequest(ctx, grant.Tenant.ID)
 	}
 	return grant, err
 }
@@ -159,7 +165,7 @@ func (s *server) checkAdmin(r *http.Request) error {
 		return err
 	}
 	if s.isAdmin(token) {
-		httpserver.NoteValidToken(r)
+		httpserver.NoteValidToken(r.Context())
 		return nil
 	}
 	if _, err := s.View.Authenticate(r.Context(), token); err != nil {

@@ -184,30 +184,45 @@ func RoleFor(r *http.Request) cluster.Role {
 }
 
 func (s *server) handle(route string, call func(*http.Request) (any, error)) {
-	s.handleWith(route, call, func(w http.ResponseWriter, _ *http.Request, err error) { WriteError(w, err) })
+	s.handleWith(route, call, writeErrorOf)
 }
 
-// handleWith sends a call's reply as JSON, unless that is an http.Handler and so sends itself.
+func writeErrorOf(w http.ResponseWriter, _ *http.Request, err error) { WriteError(w, err) }
+
 func (s *server) handleWith(pattern string, call func(*http.Request) (any, error), fail func(http.ResponseWriter, *http.Request, error)) {
-	route := strings.Replace(pattern, "...}", "}", 1)
-	durations, succeeded := s.durations.WithLabelValues(route), s.requests.WithLabelValues(route, "ok")
+	route := s.meter(strings.Replace(pattern, "...}", "}", 1))
+	s.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) { route.serve(w, withEpoch(r), call, fail) })
+}
+
+// meteredRoute counts and times a route's calls.
+type meteredRoute struct {
+	of        *server
+	name      string
+	durations prometheus.Observer
+	succeeded prometheus.Counter
+}
+
+func (s *server) meter(route string) meteredRoute {
 	for _, code := range apierr.Codes {
 		s.requests.WithLabelValues(route, string(code))
 	}
-	s.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
-		began := time.Now()
-		if reply, err := s.survive(route, call, withEpoch(r)); err != nil {
-			s.requests.WithLabelValues(route, string(apierr.From(err).Code)).Inc()
-			fail(w, r, err)
-		} else if own, ok := reply.(http.Handler); ok {
-			succeeded.Inc()
-			own.ServeHTTP(w, r)
-		} else {
-			succeeded.Inc()
-			writeJSON(w, http.StatusOK, reply)
-		}
-		durations.Observe(time.Since(began).Seconds())
-	})
+	return meteredRoute{s, route, s.durations.WithLabelValues(route), s.requests.WithLabelValues(route, "ok")}
+}
+
+// serve sends a call's reply as JSON, unless that is an http.Handler and so sends itself.
+func (m *meteredRoute) serve(w http.ResponseWriter, r *http.Request, call func(*http.Request) (any, error), fail func(http.ResponseWriter, *http.Request, error)) {
+	began := time.Now()
+	if reply, err := m.of.survive(m.name, call, r); err != nil {
+		m.of.requests.WithLabelValues(m.name, string(apierr.From(err).Code)).Inc()
+		fail(w, r, err)
+	} else if own, ok := reply.(http.Handler); ok {
+		m.succeeded.Inc()
+		own.ServeHTTP(w, r)
+	} else {
+		m.succeeded.Inc()
+		writeJSON(w, http.StatusOK, reply)
+	}
+	m.durations.Observe(time.Since(began).Seconds())
 }
 
 // survive turns a panic into a reply, where net/http would only hang up.

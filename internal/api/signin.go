@@ -46,7 +46,7 @@ func (s *server) signIn(r *http.Request) (any, error) {
 	}
 	who, err := s.SignIn.Identify(r.Context(), body.Proof)
 	if err == nil {
-		httpserver.NoteValidToken(r)
+		httpserver.NoteValidToken(r.Context())
 		err = s.View.Sync(r.Context())
 	}
 	if err != nil {

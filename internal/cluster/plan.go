@@ -112,6 +112,9 @@ const minMemory = 256 << 20
 
 var memoryWeight = map[Role]int64{Log: 2, Blob: 1, Ingest: 2, Query: 8, Compactor: 2, Retention: 1}
 
+// crowdedNodes is so many on one machine that each gets little more than minMemory.
+const crowdedNodes = 64
+
 // MemoryShare divides a machine's memory among the nodes that run on it, and
 // returns the part of the given one.
 func (f *File) MemoryShare(self Node, machineBytes int64) int64 {
@@ -122,13 +125,13 @@ func (f *File) MemoryShare(self Node, machineBytes int64) int64 {
 		}
 		return host
 	}
-	var total, queryNodes int64
+	var total, nodes int64
+	counts := map[Role]int64{}
 	for _, n := range f.Nodes {
 		if machine(n) == machine(self) {
 			total += memoryWeight[n.Role]
-			if n.Role == Query {
-				queryNodes++
-			}
+			counts[n.Role]++
+			nodes++
 		}
 	}
 	// The rest is for the page cache, which blob reads live on.
@@ -136,8 +139,12 @@ func (f *File) MemoryShare(self Node, machineBytes int64) int64 {
 	share := usable / max(total, 1) * memoryWeight[self.Role]
 	if self.Role == Query && machine(self) != "localhost" {
 		// A host is there for its nodes, and the other roles seldom use a quarter of their shares.
-		others := usable / max(total, 1) * (total - queryNodes*memoryWeight[Query])
-		share += others / 4 * 3 / max(queryNodes, 1)
+		others := usable / max(total, 1) * (total - counts[Query]*memoryWeight[Query])
+		share += others / 4 * 3 / max(counts[Query], 1)
+	}
+	if self.Role == Log && nodes >= crowdedNodes {
+		// The keys that log nodes remember grow with the load, however many query nodes share that.
+		share = max(share, usable/3/max(counts[Log], 1))
 	}
 	return max(share, minMemory)
 }

@@ -85,8 +85,8 @@ func TestRepliesThatNobodyTakesAreBounded(t *testing.T) {
 			simtime.Test(t, func(t *testing.T) {
 				p := serveOnPipes(t, func(w http.ResponseWriter, r *http.Request) {
 					if hasToken {
-						Authenticated(r)
-						CountRequest(r, 1)
+						Authenticated(r.Context())
+						CountRequest(r.Context(), 1)
 					}
 					http.Error(w, "no", http.StatusTooManyRequests)
 				}, slog.New(slog.DiscardHandler))

@@ -12,6 +12,8 @@ import (
 
 type coalescerSpy struct{ on atomic.Bool }
 
+func (s *coalescerSpy) OnHangUp(func()) {}
+
 func (s *coalescerSpy) SetCoalescing(on bool) { s.on.Store(on) }
 
 type spiedListener struct {

@@ -8,30 +8,31 @@ import (
 	"net/http"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/valyala/fasthttp"
 
 	"github.com/lanternwatch/shardlog/client/affinity"
+	"github.com/lanternwatch/shardlog/internal/base/beat"
 )
 
-// An overloaded node refuses several requests for each that it serves, so the cost of a refusal decides how much it
-// still gets done. While a node sheds load, it therefore looks at each request before net/http does, and answers
-// those that it refuses on the spot. That takes a small HTTP/1.1 request that has come in one piece, on a connection
-// that has been served before. Any other goes on to the handler untouched, and may be refused there.
-//
-// Senders that never slow down can still fill a node with refusals, and with the connections that they open meanwhile.
-// So once refusals come faster than the door allows, it paces both, and leaves the rest waiting in their sockets.
-// Probes of health then wait too, which is why that does not begin sooner: see journal/one-tick.md.
+// For a small batch net/http costs as much as all the rest of an ingest node's work, and an overloaded node refuses several
+// requests for each that it serves. So a node looks at each request before net/http does, and answers on the spot those
+// that it refuses, and plain batches. That takes a small HTTP/1.1 request that has come in one piece, on a connection
+// that has been served before. Any other goes on to the handler untouched. See journal/fleet-collapse.md.
 
-// A Door says which requests to refuse for the node's load. It is safe for concurrent use.
+// A Door answers some requests in the handler's place. It is safe for concurrent use.
+// Its methods that get a header must neither wait nor keep that.
 type Door interface {
-	// IsShedding is asked before each request, and must be cheap. Refuse is called only while it holds.
-	IsShedding() bool
+	// Refuse returns false unless the request is refused for the node's load.
+	Refuse(*fasthttp.RequestHeader) (Refusal, bool)
 	// RefusalGap is the least time between refusals, or zero.
 	RefusalGap() time.Duration
-	// Refuse returns false for a request that the handler should get. It must not keep the header.
-	Refuse(*fasthttp.RequestHeader) (Refusal, bool)
+	// NotePaced is called for each refusal that has waited for that.
+	NotePaced()
+	// Take returns nil for a request that the handler should get.
+	Take(*fasthttp.RequestHeader) func(Call)
 }
 
 // Refusal is a reply with the status 429.
@@ -42,77 +43,36 @@ type Refusal struct {
 	Hint *affinity.Hint
 }
 
-// SetDoor is for a server from New that has yet to serve.
-func SetDoor(server *http.Server, door Door) {
+// SetDoor is for a server from New that has yet to serve, and whose handler the duck wraps. door may be nil.
+// Call shut before the server's Shutdown, which takes a connection for idle while the door serves it.
+func SetDoor(server *http.Server, door Door, duck *LameDuck) (shut func(context.Context)) {
 	if door == nil {
-		return
+		return func(context.Context) {}
 	}
-	next, kept := server.ConnContext, &keptDoor{Door: door}
+	next, kept := server.ConnContext, &keptDoor{Door: door, duck: duck}
 	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
 		if c, ok := conn.(*headerConn); ok {
 			c.door = kept
 		}
 		return next(ctx, conn)
 	}
+	return kept.shut
 }
 
-// closeGaps is about how many refusals take as long as closing a connection, and accepting its sender's next, twice over.
-const closeGaps = 50
-
-// keptDoor paces a Door.
+// keptDoor is a Door at one server.
 type keptDoor struct {
 	Door
-	mu sync.Mutex
-	// refusalDue is when the last refusal leaves, and closeDue when the next connection may be closed to make room.
-	refusalDue, closeDue time.Time
+	pacer
+	duck *LameDuck
+	// serving counts the requests that it has in hand.
+	serving atomic.Int64
+	isShut  atomic.Bool
 }
 
-// awaitTurn holds a refusal back. Its wait is bounded by the number of connections, and by longestWait.
-func (d *keptDoor) awaitTurn() {
-	const burst, longestWait = 250 * time.Millisecond, 2 * time.Second
-	gap := d.RefusalGap()
-	if gap == 0 {
-		return
+func (d *keptDoor) shut(ctx context.Context) {
+	d.isShut.Store(true)
+	for d.serving.Load() > 0 && beat.Sleep(ctx, capacityPoll) {
 	}
-	now := time.Now()
-	d.mu.Lock()
-	wait := min(max(d.refusalDue.Sub(now), -burst)+gap, longestWait)
-	d.refusalDue = now.Add(wait)
-	d.mu.Unlock()
-	if wait > 0 {
-		time.Sleep(now.Add(wait + coalesceFor).Truncate(coalesceFor).Sub(now))
-	}
-}
-
-// newcomerGap is zero unless refusals are being held back.
-func (d *keptDoor) newcomerGap() time.Duration {
-	gap := d.RefusalGap()
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if time.Now().After(d.refusalDue) {
-		return 0
-	}
-	return min(closeGaps*gap, capacityWait)
-}
-
-// mayClose reports whether a reply may close its connection, to make room for a newcomer. It is true of a nil door.
-func (d *keptDoor) mayClose() bool {
-	if d == nil {
-		return true
-	}
-	gap, now := d.newcomerGap(), time.Now()
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if now.Before(d.closeDue) {
-		return false
-	}
-	d.closeDue = now.Add(gap)
-	return true
-}
-
-// paceNewcomers is called before a connection is evicted for one, while the server accepts no more.
-func (d *keptDoor) paceNewcomers() {
-	time.Sleep(d.newcomerGap())
 }
 
 // bufferBytes is how much net/http asks for when it has nothing left of its last read.
@@ -140,61 +100,111 @@ func (d *doorway) readWhole(data []byte) bool {
 		h.ContentLength() > 0 && h.ContentLength() == d.reader.Buffered()+d.source.Len()
 }
 
-func (r Refusal) append(dst []byte) []byte {
-	dst = append(dst, "HTTP/1.1 429 Too Many Requests\r\nContent-Type: application/json\r\nX-Content-Type-Options: nosniff\r\nDate: "...)
-	dst = time.Now().UTC().AppendFormat(dst, http.TimeFormat)
-	dst = strconv.AppendInt(append(dst, "\r\nRetry-After: "...), int64(r.RetrySeconds), 10)
-	if r.Hint != nil {
-		dst = append(append(dst, "\r\n"+affinity.Header+": "...), r.Hint.String()...)
-	}
-	dst = strconv.AppendInt(append(dst, "\r\nContent-Length: "...), int64(len(r.JSON)), 10)
-	return append(append(dst, "\r\n\r\n"...), r.JSON...)
+// replyStart is a reply up to the end of a line of its header.
+func replyStart(dst []byte, status int) []byte {
+	dst = strconv.AppendInt(append(dst, "HTTP/1.1 "...), int64(status), 10)
+	dst = append(append(append(dst, ' '), http.StatusText(status)...), "\r\nDate: "...)
+	return time.Now().UTC().AppendFormat(dst, http.TimeFormat)
 }
 
-// readPastDoor reads the connection, and leaves out the requests that it has refused.
+func appendLine(reply []byte, name, value string) []byte {
+	return append(append(append(append(reply, "\r\n"...), name...), ": "...), value...)
+}
+
+func endReply(reply, body []byte) []byte {
+	return append(append(appendLine(reply, "Content-Length", strconv.Itoa(len(body))), "\r\n\r\n"...), body...)
+}
+
+func (r Refusal) reply() []byte {
+	reply := append(replyStart(make([]byte, 0, 384), http.StatusTooManyRequests), "\r\nContent-Type: application/json\r\nX-Content-Type-Options: nosniff"...)
+	reply = appendLine(reply, "Retry-After", strconv.Itoa(r.RetrySeconds))
+	if r.Hint != nil {
+		reply = appendLine(reply, affinity.Header, r.Hint.String())
+	}
+	return endReply(reply, r.JSON)
+}
+
+// readPastDoor reads the connection, and leaves out the requests that it has answered.
 func (c *headerConn) readPastDoor(p []byte) (int, error) {
 	for {
 		n, err := c.Conn.Read(p)
 		// A read of less than the whole buffer is one that follows a part of the request.
-		if n == 0 || !c.betweenRequests.Swap(false) || err != nil || len(p) != bufferBytes || c.door == nil || !c.door.IsShedding() {
+		if n == 0 || !c.betweenRequests.Swap(false) || err != nil || len(p) != bufferBytes || c.door == nil {
 			return n, err
 		}
-		if refused, err := c.refuse(p[:n]); err != nil {
+		if answered, err := c.answer(p[:n]); err != nil {
 			return 0, err
-		} else if !refused {
+		} else if !answered {
 			return n, nil
 		}
 		c.betweenRequests.Store(true)
 	}
 }
 
-// refusalOf returns nil unless a request is refused.
-func (c *headerConn) refusalOf(request []byte) (reply []byte, isProxied bool) {
+// verdict is what the door does with a request: nothing, unless it has a refusal or can be served.
+type verdict struct {
+	refusal   []byte
+	isProxied bool
+	serve     func(Call)
+	key       string
+	body      []byte
+}
+
+func (c *headerConn) judge(request []byte) verdict {
 	d := doorways.Get().(*doorway)
 	defer doorways.Put(d)
 	if !d.readWhole(request) {
-		return nil, false
+		return verdict{}
 	}
-	refusal, refused := c.door.Refuse(&d.header)
-	if !refused {
-		return nil, false
+	h := &d.header
+	isProxied := len(h.Peek(waitedHeader)) > 0
+	if refusal, refused := c.door.Refuse(h); refused {
+		return verdict{refusal: refusal.reply(), isProxied: isProxied}
 	}
-	return refusal.append(make([]byte, 0, 512)), len(d.header.Peek(waitedHeader)) > 0
+	if isProxied || len(h.Peek(arrivedHeader)) > 0 || len(h.Peek(sinceOpenHeader)) > 0 { // These date the request.
+		return verdict{}
+	}
+	return verdict{serve: c.door.Take(h), key: string(h.Peek("Idempotency-Key")), body: request[len(request)-h.ContentLength():]}
 }
 
-func (c *headerConn) refuse(request []byte) (refused bool, err error) {
-	reply, isProxied := c.refusalOf(request)
-	if reply == nil {
+// answer returns io.EOF once it has sent the connection's last reply.
+func (c *headerConn) answer(request []byte) (answered bool, err error) {
+	c.door.serving.Add(1)
+	defer c.door.serving.Add(-1)
+	if c.door.isShut.Load() || c.door.duck.Cordoned() != "" { // The handler's reply tells of that.
 		return false, nil
 	}
+	v := c.judge(request)
+	if v.refusal == nil && v.serve == nil {
+		return false, nil
+	}
+	c.door.duck.Calls.Begin()
+	defer c.door.duck.Calls.End()
 	c.server.noteUse(c)
-	c.door.awaitTurn()
+	if v.refusal == nil {
+		return true, c.serve(v)
+	}
+	if c.door.awaitTurn(c.door.RefusalGap()) {
+		c.door.NotePaced()
+	}
+	c.renew()
+	err = c.send(v.refusal, !v.isProxied) // A sender that is told to wait is in no hurry.
+	return true, err
+}
+
+// renew is for the moment before a reply, and reports whether the next request will be dated as a new one.
+// TLS may have read a request ahead.
+func (c *headerConn) renew() bool {
+	return c.dated.stalledAt() == nil || c.Conn == net.Conn(c.dated) && c.dated.renewIfEmpty()
+}
+
+func (c *headerConn) send(reply []byte, mayLinger bool) error {
 	_ = c.SetWriteDeadline(time.Now().Add(timeout)) // If it is closed, the write says so.
-	_, err = c.Conn.Write(reply)
+	_, err := c.Conn.Write(reply)
 	_ = c.SetWriteDeadline(time.Time{})
 	if c.dated != nil {
 		c.dated.setQuiet(true)
-		c.dated.coalescing.endRequest(!isProxied) // A sender that is told to wait is in no hurry.
+		c.dated.coalescing.endRequest(mayLinger)
 	}
-	return true, err
+	return err
 }

@@ -2,11 +2,13 @@ package httpserver
 
 import (
 	"bufio"
+	"context"
 	"fmt"
 	"io"
 	"log/slog"
 	"net"
 	"net/http"
+	"runtime"
 	"strings"
 	"sync"
 	"testing"
@@ -17,17 +19,31 @@ import (
 
 	"github.com/lanternwatch/shardlog/client/affinity"
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
+	"github.com/lanternwatch/shardlog/internal/clock"
 )
 
-// shutDoor refuses every request for the path /refused.
-type shutDoor struct{}
+// testDoor refuses every request for the path /refused. It takes those for /taken, and answers 202 once serve has returned.
+type testDoor struct{ serve func(Call) }
 
-func (shutDoor) IsShedding() bool { return true }
+func (testDoor) RefusalGap() time.Duration { return 0 }
 
-func (shutDoor) RefusalGap() time.Duration { return 0 }
+func (testDoor) NotePaced() {}
 
-func (shutDoor) Refuse(h *fasthttp.RequestHeader) (Refusal, bool) {
+func (testDoor) Refuse(h *fasthttp.RequestHeader) (Refusal, bool) {
 	return Refusal{JSON: []byte("{}"), RetrySeconds: 7, Hint: &affinity.Hint{To: "a", From: "b", Parts: 1}}, string(h.RequestURI()) == "/refused"
+}
+
+func (d testDoor) Take(h *fasthttp.RequestHeader) func(Call) {
+	if string(h.RequestURI()) != "/taken" {
+		return nil
+	}
+	return func(c Call) {
+		if d.serve != nil {
+			d.serve(c)
+		}
+		c.Reply.WriteHeader(http.StatusAccepted)
+		_, _ = c.Reply.Write(c.Body)
+	}
 }
 
 // onePipe accepts one connection.
@@ -49,12 +65,16 @@ func post(path, header, body string) string {
 
 func TestTheDoorTakesOnlyWholeRequestsAndKeepsRepliesInOrder(t *testing.T) {
 	refused, served := post("/refused", "", "a"), post("/served", "", "a")
+	taken := post("/taken", "", "body")
 	disguised := post("/served", "", refused)
 	for name, c := range map[string]struct {
 		writes []string
 		want   string
 	}{
 		"in turn":                     {[]string{refused, refused, served, refused}, "429 429 200 429"},
+		"taken in turn":               {[]string{taken, refused, taken, served, taken}, "202 429 202 200 202"},
+		"taken, but pipelined":        {[]string{taken + taken, taken}, "200 200 202"},
+		"dated by a proxy":            {[]string{post("/taken", waitedHeader+": 5\r\n", "a"), post("/taken", arrivedHeader+": 5\r\n", "a")}, "200 200"},
 		"in two pieces":               {[]string{refused[:30], refused[30:], refused}, "200 429"},
 		"its body apart":              {[]string{refused[:len(refused)-1], "a", refused}, "200 429"},
 		"pipelined":                   {[]string{refused + served, refused}, "200 200 429"},
@@ -66,7 +86,7 @@ func TestTheDoorTakesOnlyWholeRequestsAndKeepsRepliesInOrder(t *testing.T) {
 	} {
 		simtime.Test(t, func(t *testing.T) {
 			server := New(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { _, _ = io.Copy(io.Discard, r.Body) }), 0, nil, slog.New(slog.DiscardHandler))
-			SetDoor(server, shutDoor{})
+			SetDoor(server, testDoor{}, new(LameDuck))
 			near, far := net.Pipe()
 			listener := make(onePipe, 1)
 			listener <- far
@@ -83,6 +103,9 @@ func TestTheDoorTakesOnlyWholeRequestsAndKeepsRepliesInOrder(t *testing.T) {
 					}
 					body, _ := io.ReadAll(reply.Body)
 					got = append(got, fmt.Sprint(reply.StatusCode))
+					if reply.StatusCode == http.StatusAccepted && string(body) != "body" {
+						t.Errorf("%s: the door got the body %q", name, body)
+					}
 					if h := reply.Header; reply.StatusCode == http.StatusTooManyRequests && (string(body) != "{}" || h.Get("Retry-After") != "7" || h.Get(affinity.Header) != "a b 1") {
 						t.Errorf("%s: a refusal has %v and %q", name, h, body)
 					}
@@ -101,25 +124,21 @@ func TestTheDoorTakesOnlyWholeRequestsAndKeepsRepliesInOrder(t *testing.T) {
 	}
 }
 
-// busyDoor allows a refusal each millisecond.
-type busyDoor struct{ shutDoor }
-
-func (busyDoor) RefusalGap() time.Duration { return time.Millisecond }
-
 func TestNewcomersWaitOnlyWhileRefusalsDo(t *testing.T) {
 	simtime.Test(t, func(t *testing.T) {
-		d, began := &keptDoor{Door: busyDoor{}}, time.Now()
-		for range 100 {
-			d.awaitTurn()
-		}
-		if d.newcomerGap() != 0 || time.Since(began) != 0 {
-			t.Error("a burst of refusals was paced")
-		}
+		d, began := new(keptDoor), time.Now()
 		var refusals sync.WaitGroup
-		for range 1150 {
-			refusals.Go(d.awaitTurn)
+		refuse := func(count int) {
+			for range count {
+				refusals.Go(func() { d.awaitTurn(time.Millisecond) })
+			}
+			synctest.Wait()
 		}
-		synctest.Wait()
+		refuse(100)
+		if d.newcomerGap() != 0 {
+			t.Error("a burst of refusals holds newcomers back")
+		}
+		refuse(901)
 		if d.newcomerGap() == 0 || !d.mayClose() || d.mayClose() {
 			t.Error("newcomers are not paced while refusals wait")
 		}
@@ -128,4 +147,110 @@ func TestNewcomersWaitOnlyWhileRefusalsDo(t *testing.T) {
 			t.Errorf("the refusals took %v", took)
 		}
 	})
+}
+
+// doorRig is a server on a real socket, and a connection to it that has been served once.
+type doorRig struct {
+	*testing.T
+	server   *http.Server
+	listener *datingListener
+	shut     func(context.Context)
+	conn     net.Conn
+	replies  *bufio.Reader
+}
+
+func newDoorRig(t *testing.T, serve func(Call)) *doorRig {
+	tcp, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	r := &doorRig{T: t, server: New(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { _, _ = io.Copy(io.Discard, r.Body) }), 0, nil, slog.New(slog.DiscardHandler))}
+	r.shut = SetDoor(r.server, testDoor{serve}, new(LameDuck))
+	listener, _, err := NewCoalescingListener(tcp.(*net.TCPListener), nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	r.listener = listener.(headerListener).Listener.(*datingListener)
+	go r.server.Serve(listener)
+	t.Cleanup(func() { r.server.Close() })
+	for first := (*http.Response)(nil); first == nil || first.Close; first = r.reply() { // A real stall closes it.
+		r.conn, err = net.Dial("tcp", tcp.Addr().String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		r.replies = bufio.NewReader(r.conn)
+		r.send("/served")
+	}
+	t.Cleanup(func() { r.conn.Close() })
+	return r
+}
+
+func (r *doorRig) send(path string) {
+	if _, err := io.WriteString(r.conn, post(path, "", "a")); err != nil {
+		r.Fatal(err)
+	}
+}
+
+func (r *doorRig) reply() *http.Response {
+	reply, err := http.ReadResponse(r.replies, nil)
+	if err != nil {
+		r.Fatal(err)
+	}
+	_, _ = io.Copy(io.Discard, reply.Body)
+	return reply
+}
+
+func TestTheDoorDatesARequestFromBeforeAStallAndKeepsItsConnection(t *testing.T) {
+	const stall = time.Hour
+	ages := make(chan time.Duration, 2)
+	var r *doorRig
+	stalled := sync.OnceFunc(func() {
+		r.listener.mu.Lock()
+		defer r.listener.mu.Unlock()
+		r.listener.pulsed = r.listener.pulsed.Add(-stall)
+	})
+	r = newDoorRig(t, func(c Call) {
+		stalled()
+		earliest, _ := clock.ArrivalOf(c.Context).Between()
+		ages <- time.Since(earliest)
+	})
+	for _, isOld := range []bool{true, false} {
+		r.send("/taken")
+		if reply, age := r.reply(), <-ages; reply.Close || (age >= stall) != isOld {
+			t.Fatalf("the request was %v old, and its reply has %v", age, reply.Header)
+		}
+	}
+}
+
+func TestACallAtTheDoorEndsWhenItsSenderLeaves(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux tells")
+	}
+	began, ended := make(chan struct{}), make(chan struct{})
+	r := newDoorRig(t, func(c Call) {
+		close(began)
+		<-c.Context.Done()
+		close(ended)
+	})
+	r.send("/taken")
+	<-began
+	r.conn.Close()
+	<-ended
+}
+
+func TestAServerThatStopsAnswersTheCallsAtItsDoor(t *testing.T) {
+	began := make(chan struct{})
+	r := newDoorRig(t, func(c Call) {
+		close(began)
+		time.Sleep(50 * time.Millisecond) // in which Shutdown would close the connection
+	})
+	r.send("/taken")
+	<-began
+	r.shut(t.Context())
+	if err := r.server.Shutdown(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	if reply := r.reply(); reply.StatusCode != http.StatusAccepted {
+		t.Errorf("got %s", reply.Status)
+	}
 }

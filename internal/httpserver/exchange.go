@@ -1,6 +1,7 @@
 package httpserver
 
 import (
+	"context"
 	"io"
 	"net/http"
 	"sync/atomic"
@@ -8,6 +9,8 @@ import (
 
 	"github.com/lanternwatch/shardlog/client/affinity"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/clock"
+	"github.com/lanternwatch/shardlog/internal/ingest"
 	"github.com/lanternwatch/shardlog/internal/ingest/memory"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
@@ -18,8 +21,8 @@ const AuthenticatedHeader = "Shardlog-Authenticated"
 // Authenticated says that a request has a valid token. Until then its connection may
 // be closed to make room for others. It returns the reply's header, or nil if the
 // request did not come through New.
-func Authenticated(r *http.Request) http.Header {
-	x, ok := r.Context().Value(exchangeKey{}).(*exchange)
+func Authenticated(ctx context.Context) http.Header {
+	x, ok := ctx.Value(exchangeKey{}).(*exchange)
 	if !ok {
 		return nil
 	}
@@ -28,15 +31,15 @@ func Authenticated(r *http.Request) http.Header {
 }
 
 // NoteValidToken is Authenticated for a node, which also tells the proxy.
-func NoteValidToken(r *http.Request) {
-	if header := Authenticated(r); header != nil {
+func NoteValidToken(ctx context.Context) {
+	if header := Authenticated(ctx); header != nil {
 		header.Set(AuthenticatedHeader, "1")
 	}
 }
 
 // CountRequest counts a request against its tenant's share of the connections, or refuses it.
-func CountRequest(r *http.Request, tenant shard.TenantID) error {
-	x, ok := r.Context().Value(exchangeKey{}).(*exchange)
+func CountRequest(ctx context.Context, tenant shard.TenantID) error {
+	x, ok := ctx.Value(exchangeKey{}).(*exchange)
 	if ok && !x.request.setTenant(tenant) {
 		return apierr.New(apierr.OverLimit, "the tenant has too many requests in progress on this node: send this one again shortly")
 	}
@@ -74,12 +77,22 @@ type exchange struct {
 
 func (x *exchange) Unwrap() http.ResponseWriter { return x.ResponseWriter }
 
+// within returns the request's context.
+func (x *exchange) within(ctx context.Context) context.Context {
+	ctx = clock.WithArrival(ctx, clock.Arrival{Between: x.arrivedBetween, Key: x.key})
+	return context.WithValue(ingest.WithSender(ctx, x), exchangeKey{}, x)
+}
+
+func (x *exchange) addHint(status int) {
+	if hint := x.hint.Load(); hint != nil && (status < http.StatusBadRequest || status == http.StatusTooManyRequests) {
+		x.Header().Set(affinity.Header, hint.String())
+	}
+}
+
 func (x *exchange) WriteHeader(status int) {
 	if status >= http.StatusOK {
 		x.status = status
-		if hint := x.hint.Load(); hint != nil && (status < http.StatusBadRequest || status == http.StatusTooManyRequests) {
-			x.Header().Set(affinity.Header, hint.String())
-		}
+		x.addHint(status)
 		if x.conn.stalledAt() != nil {
 			x.Header().Set("Connection", "close") // or its next request would be taken for old too
 		}

@@ -14,8 +14,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/lanternwatch/shardlog/internal/base/grow"
-	"github.com/lanternwatch/shardlog/internal/clock"
-	"github.com/lanternwatch/shardlog/internal/ingest"
 	"github.com/lanternwatch/shardlog/internal/ingest/memory"
 )
 
@@ -81,7 +79,6 @@ func newHTTPServer(h http.Handler, open *connections, log *slog.Logger) *http.Se
 				x.held += coalesce.delay()
 			}
 			x.key = r.Header.Get("Idempotency-Key")
-			arrival := clock.Arrival{Between: x.arrivedBetween, Key: x.key}
 			if x.multiplexed && headerFields(r.Header) > maxHeaderLines {
 				_ = conn.Close() // as over HTTP/1, and with it the other streams
 				return
@@ -97,7 +94,7 @@ func newHTTPServer(h http.Handler, open *connections, log *slog.Logger) *http.Se
 			x.request = open.begin(conn)
 			defer x.request.end()
 			// This is also a copy, since net/http needs its own request's Body as it was.
-			r = r.WithContext(context.WithValue(ingest.WithSender(clock.WithArrival(r.Context(), arrival), x), exchangeKey{}, x))
+			r = r.WithContext(x.within(r.Context()))
 			// A load balancer's next probe would wait behind every newcomer, and it would then take the node for dead.
 			if r.ProtoMajor == 1 && (r.URL.Path != "/readyz" && open.crowded() && door.mayClose() || connectionsAgeIsInDoubt(r)) {
 				w.Header().Set("Connection", "close")

@@ -222,6 +222,17 @@ func (c *datedConn) renewIfQuiet(current *stretch) bool {
 	return c.since == current
 }
 
+// renewIfEmpty is renewIfQuiet for the connection's own reader, which must have no request in a buffer.
+func (c *datedConn) renewIfEmpty() bool {
+	current := c.listener.pulse()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if isEmpty(c.tcp) {
+		c.since = current
+	}
+	return c.since == current
+}
+
 // stalledAt returns the start of the first stall that a request on this connection may have waited through, or nil.
 func (c *datedConn) stalledAt() *time.Time {
 	if c == nil {

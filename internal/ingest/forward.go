@@ -172,6 +172,7 @@ func (n *Node) forward(ctx context.Context, addr string, b *batch) (Receipt, err
 	end(err == nil)
 	if err == nil {
 		n.heard.Store(addr, time.Now())
+		n.lastForward.Store(&forwardTime{time.Now(), time.Since(began) - n.cfg.Linger})
 		r := wire.NewReader(reply)
 		receipt := Receipt{Events: int(r.Uvarint()), Shard: logtypes.Shard(r.Uvarint32()), Position: logtypes.Position(r.Uvarint()), Duplicate: r.Bool()}
 		b.mayLinger = r.Bool()
@@ -179,7 +180,6 @@ func (n *Node) forward(ctx context.Context, addr string, b *batch) (Receipt, err
 			receipt.leftOutRows = string(r.Bytes())
 		}
 		n.metrics.forwarded.Inc()
-		n.turns.noteForwarded(costOf(int64(len(b.sent.data)), b.encoding))
 		return receipt, r.Done()
 	}
 	// The call may still be reading the body, so that must not go back to its pool.
@@ -299,7 +299,7 @@ func (n *Node) serveForward(ctx context.Context, r *wire.Reader, identity *Event
 
 // gather saves a batch that another node has passed on.
 func (n *Node) gather(ctx context.Context, b *batch, sent []byte) (Receipt, error) {
-	if !n.enter(b.tenant.ID, costOf(int64(len(sent)), b.encoding)) {
+	if !n.overload.enter(b.tenant.ID) {
 		return Receipt{}, ErrTooMany
 	}
 	defer n.overload.leave(b.tenant.ID)

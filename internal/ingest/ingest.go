@@ -62,7 +62,7 @@ func (n *Node) ingest(ctx context.Context, t Tenant, r *Request) (Receipt, error
 // admit decides on a request before its body is read. If it returns nil, the caller must leave n.overload.
 // A refusal for the node's load comes first, and asks no log.
 func (n *Node) admit(ctx context.Context, t Tenant, id shard.DatasetID, r *Request) (err error) {
-	if !n.enter(t.ID, costOf(r.Length, r.Encoding)) {
+	if !n.overload.enter(t.ID) {
 		return ErrTooMany
 	}
 	defer func() {

@@ -194,7 +194,6 @@ type Node struct {
 	lookups        lookups
 	sampleDatasets sampleDatasets
 	overload       *overload
-	turns          turns
 	congestion     limit.Limiter[shard.TenantID]
 	surges         *surges
 	backlog        backlog
@@ -206,6 +205,7 @@ type Node struct {
 	slowGatherers  *outlier.Detector
 	shunned        sync.Map // from a gatherer's address to the time until which it is passed over
 	heard          sync.Map // from a gatherer's address to when it last saved a batch for this node
+	lastForward    atomic.Pointer[forwardTime]
 	// peers are the other ingest nodes.
 	peers atomic.Pointer[[]place.Node]
 }

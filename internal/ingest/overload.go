@@ -25,6 +25,13 @@ const (
 	// A refusal is not free: with a fixed Retry-After, enough senders leave no time for anything else.
 	returnsPerProcessor = 100
 	maxRetryAfter       = 20 * time.Second
+
+	// refusalsPerBatch of the cheapest kind take about a quarter as long as a small batch does on all nodes.
+	refusalsPerBatch = 4
+	// While most tenants overload a node, it asks at most returnsPerBatch to come back for each batch that it answers.
+	returnsPerBatch = 0.5
+	// mostOverEven is how many times an even share of its rate a node then lets in of one tenant.
+	mostOverEven = 1.3
 )
 
 // ErrTooMany refuses a batch before anything is done for it.
@@ -42,13 +49,13 @@ func isShed(err error) bool {
 
 // overload keeps track of the tenants that send more than the node can take from them.
 type overload struct {
-	returnGap  time.Duration
-	maxBatches int
-	// full is set while batches has reached maxBatches.
+	returnGap time.Duration
+	// full is set while some tenant may have no room.
 	full atomic.Bool
 
 	mu      sync.Mutex
 	tenants map[shard.TenantID]*shedding
+	window  window
 	// batches counts those in progress, and batchesOf each tenant's.
 	batches   int
 	batchesOf map[shard.TenantID]int
@@ -59,11 +66,13 @@ type shedding struct {
 	last, lost time.Time
 	// booked is when the latest batch that was refused is due back.
 	booked time.Time
+	// paidUntil is when it has had its even rate, while most tenants overload the node.
+	paidUntil time.Time
 }
 
 func newOverload(processors, maxBatches int) *overload {
 	return &overload{
-		returnGap: time.Second / time.Duration(returnsPerProcessor*processors), maxBatches: maxBatches,
+		returnGap: time.Second / time.Duration(returnsPerProcessor*processors), window: window{width: maxBatches, widest: maxBatches},
 		tenants: map[shard.TenantID]*shedding{}, batchesOf: map[shard.TenantID]int{},
 	}
 }
@@ -77,14 +86,35 @@ func (o *overload) enter(tenant shard.TenantID) bool {
 	}
 	o.batches++
 	o.batchesOf[tenant]++
-	o.full.Store(o.batches >= o.maxBatches)
+	o.charge(tenant)
+	o.review()
 	return true
 }
 
-// hasRoom needs o.mu.
-func (o *overload) hasRoom(tenant shard.TenantID) bool {
-	return o.batches < o.maxBatches || o.batchesOf[tenant]*len(o.batchesOf) < o.maxBatches
+// review, hasRoom, charge and isGeneral need o.mu.
+func (o *overload) review() {
+	o.window.advance(time.Now(), o.batches)
+	o.full.Store(o.batches >= o.window.width || o.isGeneral())
 }
+
+func (o *overload) hasRoom(tenant shard.TenantID) bool {
+	hasShare := o.batchesOf[tenant]*len(o.batchesOf) < o.window.width
+	if !o.isGeneral() {
+		return hasShare || o.batches < o.window.width
+	}
+	s := o.tenants[tenant]
+	return hasShare && (s == nil || time.Until(s.paidUntil) < defaultTick)
+}
+
+// charge keeps a tenant that refills its share at once from getting twice the rate of those that take some ticks over it.
+func (o *overload) charge(tenant shard.TenantID) {
+	if s := o.tenants[tenant]; s != nil && o.window.isShort && o.isGeneral() {
+		s.paidUntil = later(s.paidUntil, time.Now()).Add(o.gapAt(mostOverEven) * time.Duration(len(o.tenants)))
+	}
+}
+
+// isGeneral reports whether most tenants, and more than one, have lately been refused. Room that comes free would then go to whoever asks most.
+func (o *overload) isGeneral() bool { return len(o.tenants) > max(len(o.batchesOf)/2, 1) }
 
 // wouldRefuse is enter for a caller that only asks.
 func (o *overload) wouldRefuse(tenant shard.TenantID) bool {
@@ -93,17 +123,20 @@ func (o *overload) wouldRefuse(tenant shard.TenantID) bool {
 	return !o.hasRoom(tenant)
 }
 
-func (o *overload) inProgress() int {
+// noteBuilt is as in window.
+func (o *overload) noteBuilt(sinceDue time.Duration) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return o.batches
+	o.review()
+	o.window.noteBuilt(sinceDue, o.batches)
 }
 
 func (o *overload) leave(tenant shard.TenantID) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.batches--
-	o.full.Store(o.batches >= o.maxBatches)
+	o.window.answered++
+	o.review()
 	o.batchesOf[tenant]--
 	if o.batchesOf[tenant] == 0 {
 		delete(o.batchesOf, tenant)
@@ -134,7 +167,11 @@ func (o *overload) book(tenant shard.TenantID, now time.Time) (retryAfter time.D
 		o.tenants[tenant] = s
 	}
 	s.last = now
-	retryAfter = max(s.booked.Sub(now), 0) + o.returnGap*time.Duration(len(o.tenants))
+	gap := o.returnGap
+	if o.isGeneral() {
+		gap = max(gap, o.gapAt(returnsPerBatch))
+	}
+	retryAfter = max(s.booked.Sub(now), 0) + gap*time.Duration(len(o.tenants))
 	if retryAfter > maxRetryAfter {
 		return maxRetryAfter - rand.N(maxRetryAfter/2)
 	}
@@ -157,28 +194,37 @@ func (o *overload) sweep(now time.Time) (overloaded bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	maps.DeleteFunc(o.tenants, func(_ shard.TenantID, s *shedding) bool { return now.Sub(s.last) > calmAfter })
+	o.review()
 	return len(o.tenants) > 0
 }
 
-// enter lets a batch in, unless the node has too much to do. The caller must then leave n.overload.
-func (n *Node) enter(tenant shard.TenantID, cost float64) bool {
-	return n.turns.admits(tenant, cost, n.overload.inProgress(), time.Now(), false) && n.overload.enter(tenant)
-}
-
 // IsShedding reports whether Shed may refuse any batch.
-func (n *Node) IsShedding() bool { return n.overload.full.Load() || n.turns.limiting.Load() }
+func (n *Node) IsShedding() bool { return n.overload.full.Load() }
 
 // Shed refuses a small batch that Ingest would refuse with ErrTooMany, and counts it as that does. The hint may be nil.
 func (n *Node) Shed(id shard.DatasetID, key string) (retryAfter time.Duration, hint *affinity.Hint, refused bool) {
-	now := time.Now()
-	if n.turns.admits(id.Tenant, 1, n.overload.inProgress(), now, true) && !n.overload.wouldRefuse(id.Tenant) {
+	if !n.overload.wouldRefuse(id.Tenant) {
 		return 0, nil, false
 	}
 	n.metrics.overLimit.Inc()
 	n.metrics.atDoor.Inc()
-	return n.overload.turnAway(id.Tenant, now), n.hintFor(id, key), true
+	return n.overload.turnAway(id.Tenant, time.Now()), n.hintFor(id, key), true
 }
 
-// RefusalGap returns the least time between refusals that leaves the node its time for batches. It is zero if the node has
-// time to spare. So it is if only a few tenants want too much, since their queue must not keep the others from connecting.
-func (n *Node) RefusalGap() time.Duration { return n.turns.refusalGap() }
+// RefusalGap returns the least time between refusals that leaves the node its time for batches. It is
+// zero if only a few tenants want too much, since their queue must not keep the others from connecting.
+func (n *Node) RefusalGap() time.Duration { return n.overload.refusalGap() }
+
+func (o *overload) refusalGap() time.Duration {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if !o.isGeneral() {
+		return 0
+	}
+	return o.gapAt(refusalsPerBatch)
+}
+
+// gapAt returns the time between things that come so often for each batch that the node answers. It needs o.mu.
+func (o *overload) gapAt(perBatch float64) time.Duration {
+	return time.Duration(float64(time.Second) / (perBatch * max(o.window.rate, leastWindow)))
+}

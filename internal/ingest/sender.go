@@ -40,7 +40,7 @@ func (n *Node) advise(ctx context.Context, b *batch, key string) {
 	}
 	// Only another node can tell a slow gatherer from a busy cluster. Without a hint, the sender's next batch may go through one.
 	if took := time.Since(b.received) - n.cfg.Linger; took > slowForward {
-		if isOwn := b.gatherer == n.cfg.Name; isOwn && rand.N(doubtEvery) == 0 || !isOwn && n.isQuickerThan(took) {
+		if isOwn := b.gatherer == n.cfg.Name; isOwn && n.mayBeSlowerThanPeers(took) && rand.N(doubtEvery) == 0 || !isOwn && n.isQuickerThan(took) {
 			return
 		}
 	}
@@ -49,6 +49,19 @@ func (n *Node) advise(ctx context.Context, b *batch, key string) {
 		hint.Parts = uint32(n.datasets.KnownWidth(b.dataset))
 	}
 	s.NoteAffinity(hint, key)
+}
+
+// forwardTime is how long a batch that another node saved for this one took, beyond the tick.
+type forwardTime struct {
+	ended time.Time
+	took  time.Duration
+}
+
+// mayBeSlowerThanPeers is false if one of them has lately taken about as long. Batches that
+// then went round by other nodes would only show that again, and add to the load that causes it.
+func (n *Node) mayBeSlowerThanPeers(took time.Duration) bool {
+	last := n.lastForward.Load()
+	return last == nil || time.Since(last.ended) > delayLasts || took > 2*slowerBy*last.took
 }
 
 // adviseRefused keeps the sender of a batch that got 429 with its gatherer. Anywhere else its next try would cost more.

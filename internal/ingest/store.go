@@ -54,14 +54,13 @@ func (n *Node) saveBlock(to logtypes.Shard, g *group) (writer.Saved, error) {
 	id := g.batches[0].dataset
 	b, err := n.build(context.Background(), g.batches)
 	if g.wasReady {
-		now := time.Now()
-		n.turns.noteBuilt(now, now.Sub(g.due), float64(len(g.batches))+float64(g.bytes)/costBytes, n.overload.inProgress())
+		n.overload.noteBuilt(time.Since(g.due))
 	}
 	ctx := context.Background()
 	if g.convoy != nil {
 		ctx = blob.LeaveBy(ctx, g.convoy.leaveBy(time.Now()))
 	}
-	if g.hold != noHold {
+	if g.hold == untilTick {
 		ctx = log.InBurst(ctx)
 	}
 	if err != nil && len(g.batches) > 1 && err != errNoProcessor {

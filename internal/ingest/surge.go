@@ -24,8 +24,11 @@ const methodRates = "ingest.rates.1"
 
 const (
 	// A tenant's usual rate is the median of those of the last usualSamples, of usualTicks each, in which it sent anything:
-	// a pause says nothing of its rate. It has none while those are under leastSamples.
-	usualTicks, usualSamples, leastSamples = 10, 180, 3
+	// a pause says nothing of its rate. Nor do the first partialSamples, which lack some of their time or of the peers' reports.
+	usualTicks, usualSamples, partialSamples = 10, 180, 2
+	// What a tenant has lately sent below its usual rate may come later as a backlog, up to backlogSeconds of that rate.
+	// Meanwhile a surge begins at backlogFactor times as much.
+	backlogSeconds, backlogFactor = 30, 2
 	// A tenant surges from surgeFactor times its usual rate plus surgeMargin events a second, and is never slowed below that.
 	surgeFactor, surgeMargin = 2, 1000
 	// Surges of under surgeShare of the node's events together are not why rules are late.
@@ -70,6 +73,8 @@ type pace struct {
 	// rate is at this node, elsewhere at the others, and usual at all together, or zero if it has none.
 	rate, elsewhere, usual float64
 	samples                []float32
+	// owed is how many events it may have as a backlog.
+	owed float64
 
 	// allowed is zero unless the tenant is being slowed. Its next batch then has to wait until paidUntil.
 	allowed   float64
@@ -79,7 +84,7 @@ type pace struct {
 // excess is how many times the start of a surge the tenant sends, or zero if it has none.
 func (p *pace) excess() float64 {
 	times := (p.rate + p.elsewhere) / (surgeFactor*p.usual + surgeMargin)
-	if p.usual == 0 || times <= 1 || p.rate < leastReported {
+	if p.usual == 0 || times <= 1 || p.rate < leastReported || p.owed > 0 && times <= backlogFactor {
 		return 0
 	}
 	return times
@@ -200,6 +205,7 @@ func (s *surges) measure(now time.Time) (surging bool, sampled map[shard.TenantI
 	s.ticks++
 	var all, above float64
 	for _, p := range s.tenants {
+		p.owed = min(max(p.owed+(p.usual-p.elsewhere)*elapsed-p.saved, 0), backlogSeconds*p.usual)
 		p.rate, p.sampled, p.saved = (p.rate+p.saved/elapsed)/2, p.sampled+p.saved/elapsed, 0
 		all += p.rate
 		if p.excess() > 0 {
@@ -225,14 +231,15 @@ func (s *surges) sample() map[shard.TenantID]float64 {
 		}
 		p.samples, p.sampled = append(p.samples[max(len(p.samples)+1-usualSamples, 0):], float32(rate+p.elsewhere)), 0
 		sorted = slices.DeleteFunc(append(sorted[:0], p.samples...), func(rate float32) bool { return rate == 0 })
-		slices.Sort(sorted)
 		switch {
 		case len(sorted) == 0:
 			delete(s.tenants, tenant)
-		case len(sorted) < leastSamples:
+		case len(sorted) <= partialSamples:
 			p.usual = 0
 		default:
-			p.usual = float64(sorted[len(sorted)/2])
+			whole := sorted[partialSamples:]
+			slices.Sort(whole)
+			p.usual = float64(whole[len(whole)/2])
 		}
 	}
 	if len(rates) == 0 {

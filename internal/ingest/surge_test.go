@@ -139,3 +139,29 @@ func TestNoBatchIsRefusedOnceRulesAreOnTime(t *testing.T) {
 		}
 	})
 }
+
+func TestATenantThatHasJustBegunIsNoSurge(t *testing.T) {
+	m := &surgeModel{now: time.Unix(1e9, 0), delay: time.Second}
+	m.surges = newSurges(m.now)
+	m.run(usualTicks-1, 0)
+	m.run(1, 10_000)
+	// The peers' first reports come late, and are of a part of their time.
+	m.run(usualTicks, 10_000)
+	for range 6 {
+		m.hear("peers", rateReport{m.now, map[shard.TenantID]float64{0: 100_000}})
+		if saved := m.run(usualTicks, 10_000); saved[0] != 10_000 {
+			t.Fatalf("%v events a second were saved", saved)
+		}
+	}
+}
+
+func TestCatchingUpAfterAnOutageIsNoSurge(t *testing.T) {
+	m := newSurgeModel(0, 100_000)
+	m.run(20, 10_000)
+	if saved := m.run(6, 350_000); saved[0] != 350_000 {
+		t.Errorf("of its backlog, %v events a second were saved", saved)
+	}
+	if saved := m.run(60, 350_000); saved[0] > 250_000 {
+		t.Errorf("beyond that, %v were", saved)
+	}
+}

@@ -13,14 +13,20 @@ import (
 const (
 	// defaultTick leaves half of the 500 ms that an acknowledgement may take for the work.
 	defaultTick = 250 * time.Millisecond
-	// There are shortTicks to a tick.
-	shortTicks = 5
+	// There are shortTicks to a tick. A sender that waits for its receipts and goes round many datasets
+	// can't be told from thin streams on timers, so a short tick is no longer than the blob client's own wait.
+	shortTicks = 25
 	// Ticks come tickOffset after the wall clock's, when the requests that the port reads at that moment have joined their groups.
 	tickOffset = 5 * time.Millisecond
 	// A block waits up to convoyPatience for the others of its tick to be built.
 	convoyPatience = 40 * time.Millisecond
 	// While its partition is still saving earlier ones, a group stays for up to maxTicks, and grows. So load makes blocks fewer, never more.
 	maxTicks = 4
+	// If most of a tick's partitions, and manySaves, are still saving an earlier block, all of its groups stay. Half of a small batch's cost is that of
+	// its block and of the calls that carry it, so a cluster that falls behind then catches up by itself, where it would otherwise have to refuse.
+	manySaves = 8
+	// Each small block adds smallPatience to convoyPatience, up to a tick, since a call costs far more than such a block.
+	smallPatience = 3 * time.Millisecond
 )
 
 // convoy is blocks that are sent together, once the last of them is built.
@@ -50,6 +56,8 @@ func (c *convoy) leaveBy(now time.Time) time.Time {
 type departure struct {
 	at     time.Time
 	groups []*group
+	// skipped counts the ticks just before it at which all groups stayed.
+	skipped int
 }
 
 func sinceTick(now time.Time, period time.Duration) time.Duration {
@@ -57,7 +65,7 @@ func sinceTick(now time.Time, period time.Duration) time.Duration {
 }
 
 // board has a group closed by the first tick of a kind after now. The batcher has no timer while no group waits.
-func (j *batcher) board(g *group, until hold, now time.Time) {
+func (j *batcher) board(g *group, until hold, now time.Time) *departure {
 	period := j.tick
 	if until == untilShortTick {
 		period /= shortTicks
@@ -66,20 +74,22 @@ func (j *batcher) board(g *group, until hold, now time.Time) {
 	for _, d := range j.departures {
 		if d.at.Sub(now.Add(wait)).Abs() < j.tick/shortTicks/2 {
 			d.groups = append(d.groups, g)
-			return
+			return d
 		}
 	}
-	d := &departure{now.Add(wait), []*group{g}}
+	d := &departure{at: now.Add(wait), groups: []*group{g}}
 	j.departures = append(j.departures, d)
 	time.AfterFunc(time.Until(d.at), func() { j.depart(d) })
+	return d
 }
 
 func (j *batcher) depart(d *departure) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	j.departures = slices.DeleteFunc(j.departures, func(other *departure) bool { return other == d })
-	now, together := time.Now(), &convoy{patience: convoyPatience}
+	now := time.Now()
 	var leaving []*group
+	skips := d.skipped < maxTicks-1 && countBehind(d.groups) >= max(manySaves, len(d.groups)/2+1)
 	for _, g := range d.groups {
 		if g.hold == untilTick {
 			g.stream.tick(now, &j.crowd)
@@ -88,13 +98,36 @@ func (j *batcher) depart(d *departure) {
 			continue
 		}
 		g.ticks++
-		if g.hold != noHold && g.partition.saving >= busySaves && g.ticks < maxTicks {
-			j.board(g, untilTick, later(now, d.at.Add(j.tick/shortTicks/2)))
+		if g.hold != noHold && (skips || g.partition.saving >= busySaves && g.ticks < maxTicks) {
+			if next := j.board(g, untilTick, later(now, d.at.Add(j.tick/shortTicks/2))); skips {
+				next.skipped = d.skipped + 1
+			}
 		} else {
 			leaving = append(leaving, g)
 		}
 	}
-	together.depart(leaving, d.at)
+	(&convoy{patience: patienceOf(leaving)}).depart(leaving, d.at)
+}
+
+func patienceOf(groups []*group) time.Duration {
+	bytes := 0
+	for _, g := range groups {
+		bytes += g.bytes
+	}
+	if bytes >= fullBytes {
+		return convoyPatience
+	}
+	return min(convoyPatience+time.Duration(len(groups))*smallPatience, defaultTick)
+}
+
+// countBehind counts the groups whose partitions are still saving what an earlier tick has sent.
+func countBehind(groups []*group) (count int) {
+	for _, g := range groups {
+		if g.partition.open == g && g.partition.saving > 0 {
+			count++
+		}
+	}
+	return count
 }
 
 func later(a, b time.Time) time.Time {

@@ -164,3 +164,60 @@ func TestAGatherersRefusalForLoadGoesToTheSenderWithTheHint(t *testing.T) {
 		}
 	})
 }
+
+func TestANodeWhoseSavesTakeOverATickMakesFewerBlocks(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		const tenants, length = 2 * manySaves, 10 * time.Second
+		c := newCluster(t)
+		c.slowBlobs(defaultTick * 6 / 5)
+		batches := c.sendOnTimers(c.fleet(1, func(*Config) {}), tenants, 50*time.Millisecond, length)
+		if spots, blocks := c.saved(); len(spots) != batches || blocks > tenants*int(length/defaultTick)*3/4 {
+			t.Errorf("%d of %d batches are in %d blocks", len(spots), batches, blocks)
+		}
+	})
+}
+
+func TestAGathererThatIsAsSlowAsItsPeersKeepsItsSenders(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		c.slowBlobs(time.Second)
+		nodes := c.fleet(2, func(*Config) {})
+		for _, n := range nodes {
+			n.SetOverrides(place.Overrides{0: {First: "ingest-0"}, 1: {First: "ingest-1"}})
+		}
+		c.sendOnTimers(nodes, 24, 100*time.Millisecond, 2*time.Second)
+		var senders sync.WaitGroup
+		for i := range 200 {
+			senders.Go(func() {
+				var a advice
+				if _, err := nodes[0].Ingest(WithSender(t.Context(), &a), Tenant{ID: shard.TenantID(1 + i%24)}, one(fmt.Sprint("more", i))); err != nil || a.hint.To == "" {
+					t.Errorf("got %v, with %+v", err, a)
+				}
+			})
+		}
+		senders.Wait()
+	})
+}
+
+func TestASenderThatGoesRoundManyDatasetsIsHardlyHeldOnACrowdedNode(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		const datasets, length = 40, 4 * time.Second
+		c := newCluster(t)
+		c.slowBlobs(saveTakes)
+		nodes := c.fleet(1, func(*Config) {})
+		var crowd sync.WaitGroup
+		defer crowd.Wait()
+		crowd.Go(func() { c.sendOnTimers(nodes, 4, 50*time.Millisecond, length) })
+		sent := 0
+		for began := time.Now(); time.Since(began) < length; sent++ {
+			r := one(fmt.Sprint(sent))
+			r.Dataset = fmt.Sprint("d", sent%datasets)
+			if _, err := nodes[0].Ingest(t.Context(), Tenant{ID: 99}, r); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if rate := float64(sent) / length.Seconds(); rate < 90 {
+			t.Errorf("it sent %.0f batches a second", rate)
+		}
+	})
+}

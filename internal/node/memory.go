@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"os"
@@ -168,11 +169,13 @@ func (n *node) limitsWithinBudget(budget int64) func(set quota.Limits) quota.Lim
 	if budget < smallBudgetBytes {
 		most[quota.FieldBytes], most[quota.PendingDeleteBytes] = budget/16, budget/16
 	}
+	var defaults quota.Limits
+	for l, amount := range most {
+		defaults[l] = min(defaults.Get(l), amount)
+	}
 	return func(limits quota.Limits) quota.Limits {
-		for l, amount := range most {
-			if limits[l] == 0 {
-				limits[l] = min(limits.Get(l), amount)
-			}
+		for l := range limits {
+			limits[l] = cmp.Or(limits[l], defaults[l])
 		}
 		return limits
 	}

@@ -321,7 +321,7 @@ func (n *node) serve(ctx, handover context.Context, listener net.Listener, port 
 	})
 	calls := api.NewHandler(n.api, n.logger, n.metrics)
 	server := httpserver.New(n.lameDuck.Wrap(calls), n.memory, n.ceiling, n.logger)
-	httpserver.SetDoor(server, calls.Door)
+	shutDoor := httpserver.SetDoor(server, calls.Door, &n.lameDuck)
 
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
@@ -357,6 +357,7 @@ func (n *node) serve(ctx, handover context.Context, listener net.Listener, port 
 	}
 	grace, cancel := context.WithTimeout(running, shutdownGrace)
 	defer cancel()
+	shutDoor(grace)
 	if server.Shutdown(grace) != nil {
 		server.Close()
 	}

@@ -23,7 +23,7 @@ func (p *Proxy) checkScraper(r *http.Request) error {
 		return err
 	}
 	if slices.Contains(p.adminHashes, cluster.HashToken(token)) {
-		httpserver.Authenticated(r)
+		httpserver.Authenticated(r.Context())
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), scrapeTimeout)

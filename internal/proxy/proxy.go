@@ -176,7 +176,7 @@ func (p *Proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	if p.tokens.wereAccepted(r) {
-		httpserver.Authenticated(r)
+		httpserver.Authenticated(r.Context())
 	}
 	if r.Method == http.MethodGet && r.URL.Path == "/metrics" {
 		if err := p.checkScraper(r); err != nil {

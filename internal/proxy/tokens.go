@@ -33,7 +33,7 @@ func (t *tokens) learn(r *http.Request, reply *http.Response) {
 	accepted := reply.Header.Get(httpserver.AuthenticatedHeader) != ""
 	reply.Header.Del(httpserver.AuthenticatedHeader)
 	if accepted {
-		httpserver.Authenticated(r)
+		httpserver.Authenticated(r.Context())
 	}
 	if !accepted && reply.StatusCode != http.StatusUnauthorized || accepted == t.wereAccepted(r) {
 		return

@@ -29,7 +29,7 @@ const (
 	calm    = "--faults=kill-sequencer --hold=1s --rest=8s --duration=25s --watch-rate=4000"
 	scrapes = kills + " --also=samples --no-erasure"
 	// writeFlood needs nodes that take few batches at once.
-	writeFlood = "--faults=write-flood,kill --hold=1s --duration=15s --memory=128MiB --require=ingest_door_refusals_total"
+	writeFlood = "--faults=write-flood,kill --hold=1s --duration=15s --memory=128MiB --require=ingest_door_refusals_total,ingest_paced_refusals_total,ingest_door_batches_total"
 	// lateResends lasts for several lives of a key.
 	lateResends = "--faults=kill --hold=1s --duration=80s --key-window=12s --also=marks"
 	summarized  = "--faults=kill --hold=1s --rest=3s --duration=40s --no-erasure --also=summaries"
@@ -98,6 +98,11 @@ var plantedBugs = []plantedBug{
 	{history.Once, "a block that leaves on a tick has only its first batch's key", "ingest/store.go", "	block := *b\n",
 		"block := *b\nfor i := 1; g.ticks > 0 && i < len(b.Batches); i++ {\nblock.Batches[i].Key[15]++\n}\n", kills + " --require=ingest_ticked_batches_total"},
 	{history.Refusals, "a batch that is refused at the door goes on to be saved", "httpserver/door.go", "	return true, err\n", "return false, err\n", writeFlood},
+	{history.Refusals, "a batch whose refusal is paced goes on to be saved", "httpserver/door.go",
+		"c.door.NotePaced()\n", "c.door.NotePaced()\nvar h fasthttp.RequestHeader\n" +
+			"if h.Read(bufio.NewReader(bytes.NewReader(request))) == nil && c.door.Take(&h) != nil {\n" +
+			"c.door.Take(&h)(Call{context.Background(), request[len(request)-h.ContentLength():], &keptReply{header: http.Header{}}})\n}\n", writeFlood},
+	{history.Once, "a batch that is served at the door loses its key", "api/door.go", "Dataset: name, Key: key,", "Dataset: name, Key: key[:0],", writeFlood},
 	{history.Retention, "a change of settings forgets the expiry", "shard/apply_route.go",
 		"d.Exists, d.Settings = true, r.Settings", "d.Exists, d.Settings, d.Expiry = true, r.Settings, Expiry{}", kills},
 	// Stamps that are ahead void requests. They expire nothing, since that takes witnessed time too.

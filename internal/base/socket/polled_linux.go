@@ -22,6 +22,9 @@ type polledConn struct {
 	// armed has the events that each of the poller's sets waits for. One may just have come, and then notify is due.
 	armed      [2]uint32
 	coalescing bool
+	// onHangUp may be nil. Once it has been set, the prompt set goes on watching for that, which spares two calls for each request.
+	onHangUp              func()
+	watchesHangUp, hungUp bool
 	// users counts the calls that may use fd, which is closed after the last of them.
 	users  int
 	closed bool
@@ -113,6 +116,9 @@ func (c *polledConn) arm() error {
 	} else if c.reading.waiting {
 		wanted[prompt] |= unix.EPOLLIN
 	}
+	if c.watchesHangUp && !c.hungUp {
+		wanted[prompt] |= unix.EPOLLRDHUP
+	}
 	for set, events := range wanted {
 		if events != c.armed[set] {
 			if err := c.poller.control(set, unix.EPOLL_CTL_MOD, c.fd, events); err != nil {
@@ -125,12 +131,28 @@ func (c *polledConn) arm() error {
 }
 
 // notify is called after an event in a set, which has disarmed the connection there.
-func (c *polledConn) notify(set int) {
+func (c *polledConn) notify(set int, events uint32) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.armed[set] = 0
+	c.hungUp = c.hungUp || events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0
 	c.reading.signal()
 	c.writing.signal()
+	c.reviewHangUp()
+}
+
+func (c *polledConn) OnHangUp(call func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.onHangUp, c.watchesHangUp = call, true
+	c.reviewHangUp()
+}
+
+func (c *polledConn) reviewHangUp() {
+	if c.onHangUp != nil && (c.hungUp || c.closed || c.arm() != nil) {
+		c.onHangUp()
+		c.onHangUp = nil
+	}
 }
 
 func (c *polledConn) SetCoalescing(on bool) {
@@ -151,6 +173,7 @@ func (c *polledConn) Close() error {
 	c.closed = true
 	c.reading.signal()
 	c.writing.signal()
+	c.reviewHangUp()
 	c.releaseIfDone()
 	return nil
 }

@@ -33,6 +33,9 @@ type Poller struct {
 // These index Poller.sets.
 const prompt, coalesced = 0, 1
 
+// mostEvents are taken in one call.
+const mostEvents = 64
+
 // NewPoller returns a poller that ticks at the multiples of period on the wall clock. Close it.
 func NewPoller(period time.Duration) (*Poller, error) {
 	p := &Poller{period: period, conns: map[int32]*polledConn{}}
@@ -77,12 +80,13 @@ func (p *Poller) control(set, op, fd int, events uint32) error {
 
 // deliver empties a set, and reports whether it had events.
 func (p *Poller) deliver(set int) (found bool) {
-	var ready [64]*polledConn
+	var ready [mostEvents]*polledConn
+	var events [mostEvents]unix.EpollEvent
 	for n := len(ready); n == len(ready); found = found || n > 0 {
-		n = p.take(set, &ready)
-		for _, c := range ready[:n] {
+		n = p.take(set, &ready, &events)
+		for i, c := range ready[:n] {
 			if c != nil {
-				c.notify(set)
+				c.notify(set, events[i].Events)
 			}
 		}
 	}
@@ -90,16 +94,15 @@ func (p *Poller) deliver(set int) (found bool) {
 }
 
 // take reads some events, and gives the connection of each that has one.
-func (p *Poller) take(set int, ready *[64]*polledConn) int {
+func (p *Poller) take(set int, ready *[mostEvents]*polledConn, events *[mostEvents]unix.EpollEvent) int {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.conns == nil {
 		return 0
 	}
-	var events [len(ready)]unix.EpollEvent
 	n, errno := uintptr(0), unix.EINTR
 	for errno == unix.EINTR {
-		n, _, errno = unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.sets[set]), uintptr(unsafe.Pointer(&events)), uintptr(len(events)), 0, 0, 0)
+		n, _, errno = unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.sets[set]), uintptr(unsafe.Pointer(events)), uintptr(len(events)), 0, 0, 0)
 	}
 	if errno != 0 {
 		panic(os.NewSyscallError("epoll_pwait", errno)) // Only bad arguments are left as a cause.

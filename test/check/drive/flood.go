@@ -76,19 +76,21 @@ type writeFlood struct {
 
 func newFloodClient(trust *tls.Config) *http.Client {
 	client := newClient(trust, false)
-	client.Transport.(*http.Transport).MaxIdleConnsPerHost = floodSenders
+	client.Transport.(*http.Transport).MaxIdleConnsPerHost = 2 * floodSenders
 	return client
 }
 
-// FloodWrites sends one dataset more small batches at once than its nodes take. Stop reports whether any was refused for that.
+// FloodWrites sends two tenants' datasets more small batches at once than their nodes take. A node paces
+// its refusals only if they are of most tenants. Stop reports whether any batch was refused for that.
 func (d *Driver) FloodWrites(seed uint64) (stop func() bool) {
 	isPlain := func(l *lane) bool { return l.Standard == nil && l.Features == nil && !l.Drops && !l.Expires }
-	l := d.lanes[slices.IndexFunc(d.lanes, isPlain)]
+	first := d.lanes[slices.IndexFunc(d.lanes, isPlain)]
+	second := d.lanes[slices.IndexFunc(d.lanes, func(l *lane) bool { return isPlain(l) && l.Tenant != first.Tenant })]
 	before := d.flood.refused.Load()
 	var senders sync.WaitGroup
-	for i := range uint64(floodSenders) {
+	for i := range uint64(2 * floodSenders) {
 		senders.Go(func() {
-			rng := rand.New(rand.NewPCG(seed, i))
+			rng, l := rand.New(rand.NewPCG(seed, i)), []*lane{first, second}[i/floodSenders]
 			for range floodBatches {
 				op := d.newBatch(rng, l)
 				op.Batch.Rows, op.Batch.Flood = 1+rng.IntN(4), true

@@ -96,7 +96,9 @@ func (v *Verdict) checkRepeats(d *dataset) {
 			if op.Receipt == nil {
 				continue
 			}
-			if first := b.ack.Receipt; op.Receipt.Shard != first.Shard || op.Receipt.Position != first.Position {
+			if b.ack == nil || b.ack.Receipt == nil {
+				v.violate(history.Refusals, "a receipt came for a batch that can't have been saved", op, b.first)
+			} else if first := b.ack.Receipt; op.Receipt.Shard != first.Shard || op.Receipt.Position != first.Position {
 				v.violate(history.Keys, "one key got two places", op, b.ack)
 			} else if op.SavedAnew() && original != nil {
 				v.violate(history.Keys, "two tries were both told that they were first", op, original)

@@ -1,0 +1,3 @@
+# Why `fleet` collapsed
+
+See [one tick](one-tick.md) for what came before.
