@@ -186,7 +186,7 @@ var plantedBugs = []plantedBug{
 	{history.Derived, "a query node keeps the first derived fields that it saw", "query/definitions.go",
 		"d != nil && d.stored == stored", "d != nil && d.stored.Weight == stored.Weight", kills + " --also=derived"},
 	{history.Weights, "a weight loses its high bits", "engine/agg/weighted.go",
-		"uint64(s.Eval(a.agg.Weight, r).Int()))", "uint64(s.Eval(a.agg.Weight, r).Int()-1)%(1<<16)+1)", kills + " --also=weights"},
+		"uint64(weight.Int()))", "uint64(weight.Int()-1)%(1<<16)+1)", kills + " --also=weights"},
 	{history.Tails, "a full page skips the next event", "export/tail.go", "return row, nil", "return row + 1, nil", kills + " --also=tails"},
 	{history.Tails, "a page repeats the last event of the one before", "export/tail.go", "first: int(done),", "first: max(0, int(done)-1),", kills + " --also=tails"},
 	{history.Sources, "a source takes a batch that overlaps its last", "shard/sources.go",
