@@ -57,6 +57,7 @@ func newMetrics(n *Node, registry prometheus.Registerer) *metrics {
 	counter("summary_answers_total", "Results of this node's shards that came from summaries, wholly or in part.", summaries.Answers.Load)
 	counter("summaries_read_total", "Tables of summaries that stood in for their rows.", summaries.Tables.Load)
 	counter("summaries_kept_total", "The part of summaries_read_total for which the query's result had been kept.", summaries.Kept.Load)
+	counter("summaries_searched_blocks_total", "Blocks that were searched for deletes that their summaries had yet to be corrected for.", summaries.Searched.Load)
 	counter("summaries_removed_rows_total", "Deleted rows that were read to be subtracted from summaries.", summaries.RemovedRows.Load)
 	counter("summaries_unusable_total", "Tables of summaries whose rows had to be scanned after all.", summaries.Unusable.Load)
 	counter("dictionary_compactions_total", "Dictionaries that were replaced by empty ones, to be rid of unused values.", n.scanner.DictionaryCompactions)

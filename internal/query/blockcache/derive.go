@@ -14,7 +14,7 @@ func (b *Block) Bytes(ctx context.Context, from Getter, tag Tag, offset, length 
 }
 
 // Derive returns the value under a tag. If there is none, it keeps what work makes, which is of so many bytes.
-// Callers that come meanwhile wait for the same, so work must not wait for anything.
+// Callers that come meanwhile wait for the same, so work may wait only if none of them holds a processor.
 func (b *Block) Derive(ctx context.Context, tag Tag, work func() (value any, bytes int, err error)) (any, error) {
 	defer b.forget(key{tag, kindPage})
 	return b.load(ctx, key{tag, kindDerived}, bulk, 0, work)

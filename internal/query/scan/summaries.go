@@ -3,7 +3,6 @@ package scan
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -12,7 +11,6 @@ import (
 	"github.com/lanternwatch/shardlog/internal/engine"
 	"github.com/lanternwatch/shardlog/internal/query/blockcache"
 	"github.com/lanternwatch/shardlog/internal/shard"
-	"github.com/lanternwatch/shardlog/internal/sql"
 	"github.com/lanternwatch/shardlog/internal/summary"
 )
 
@@ -33,6 +31,8 @@ type SummaryCounts struct {
 	Answers, Tables, Kept atomic.Int64
 	// RemovedRows were at hand to be subtracted. Unusable counts the tables whose rows were scanned after all.
 	RemovedRows, Unusable atomic.Int64
+	// Searched counts the blocks in which this node looked for deleted rows itself, since their summaries were behind.
+	Searched atomic.Int64
 }
 
 // The tags of what is cached of a summary's blobs. A result's has the plan's fingerprint.
@@ -256,26 +256,4 @@ func readRemoval(data []byte) (sized, error) {
 		return nil, err
 	}
 	return &removal{b, make([]atomic.Pointer[block.Column], b.NumColumns())}, nil
-}
-
-// findRemoved searches for the rows of the deletes that a summary is behind. It reports false if they are too many, or can't be read.
-func (c *Cover) findRemoved(ctx context.Context, l *load) bool {
-	then := c.snapshots[l.snapshot]
-	then.Position = l.Through
-	var parts []Part
-	for _, b := range l.blocks {
-		if slices.ContainsFunc(l.times, func(times sql.Range) bool { return !times.Intersect(Times(b)).Empty() }) {
-			parts = append(parts, Part{&then, b, Times(b)})
-		}
-	}
-	found, err := c.scanner.NewlyHidden(ctx, c.job, parts, c.job.Plan.Fields)
-	for _, h := range found {
-		if h.Count > 0 && h.Rows == nil {
-			return false
-		}
-		if h.Rows != nil {
-			l.removed = append(l.removed, engine.Block{Header: h.Rows.Header, Columns: h.Rows})
-		}
-	}
-	return err == nil
 }
