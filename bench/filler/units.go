@@ -16,8 +16,10 @@ type unit struct {
 const (
 	// periodsAtOnce is how many periods' late events compactors merge into one block.
 	periodsAtOnce = 64
-	// regroupRows are enough for the most buckets that compactors make, once the late events are taken out.
+	// regroupRows are enough for 64 buckets, once the late events are taken out.
 	regroupRows = 4.4e6
+	// regroupedAge is c1638c7's, so that every build is given the same blocks. Later builds regroup more of them themselves.
+	regroupedAge = 2 * time.Hour
 )
 
 // unitsOf divides a history of rate events a second. Compactors regroup only within an hour, and only hours of some age.
@@ -26,7 +28,7 @@ func unitsOf(h workload.History, rate float64, regrouped bool) (units []unit) {
 	periodRows := rate * workload.HistoryPeriod.Seconds()
 	for regrouped {
 		hourEnd := h.StartOf(from).Truncate(policy.Cell).Add(policy.Cell)
-		if hourEnd.After(h.End.Add(-policy.Age)) {
+		if hourEnd.After(h.End.Add(-regroupedAge)) {
 			break
 		}
 		periods := int((hourEnd.Sub(h.StartOf(from)) + workload.HistoryPeriod - time.Nanosecond) / workload.HistoryPeriod)

@@ -41,6 +41,8 @@ type task struct {
 	snap    *replay.Snapshot
 	// due is when the job should have begun.
 	due logtypes.Time
+	// spare is set if it should take only the processors that nobody wants.
+	spare bool
 	// slow is set if the job has the slow queue. Otherwise searchLeft is the processor time that it may still search for.
 	slow       bool
 	searchLeft time.Duration
@@ -133,7 +135,11 @@ func (t *task) compute(ctx context.Context, decodedBytes int64, work func() erro
 // yielding is compute at the niceness of the job.
 func (t *task) yielding(ctx context.Context, decodedBytes int64, work func() error) error {
 	return t.compute(ctx, decodedBytes, func() (err error) {
-		withNiceness(t.cfg.Yield, nicenessFor(time.Duration(t.client.LogTime()-t.due), t.policy.Fresh), func() { err = catchPanic(work) })
+		steps := spareNiceness
+		if !t.spare {
+			steps = nicenessFor(time.Duration(t.client.LogTime()-t.due), t.policy.Fresh)
+		}
+		withNiceness(t.cfg.Yield, steps, func() { err = catchPanic(work) })
 		return err
 	})
 }
@@ -199,6 +205,9 @@ func (t *task) run(ctx context.Context, j job) (err error) {
 	}
 	if j.Kind == plan.Erase {
 		return t.erase(ctx, j.Inputs)
+	}
+	if j.Kind == plan.Regroup && t.hasFewValues(ctx, j.Job) {
+		return nil
 	}
 	if !j.slow {
 		return t.compact(ctx, j.Job)

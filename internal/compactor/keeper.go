@@ -15,6 +15,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/engine"
 	"github.com/lanternwatch/shardlog/internal/replay"
 	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/sql"
 	"github.com/lanternwatch/shardlog/internal/summary"
 	"github.com/lanternwatch/shardlog/internal/worker"
 )
@@ -257,11 +258,11 @@ func (l *shardLook) atDataset(d *worker.Dataset, now logtypes.Time) {
 
 	sets := make([]tableSet, len(d.SummarySets))
 	var jobs []plan.SummaryJob
-	drop := shard.DropSummaries{Dataset: d.ID}
+	drop, policy := shard.DropSummaries{Dataset: d.ID}, l.policy.SummariesOf(&d.Dataset, now)
 	for i, set := range d.SummarySets {
 		sets[i] = (tableSet{SummarySet: set, tables: l.parse(set.Spec)})
 		if len(sets[i].tables) > 0 {
-			planned := l.policy.Summaries.Plan(&d.Dataset, set, now)
+			planned := policy.Plan(&d.Dataset, set, now)
 			sets[i].filled, jobs, drop.Blobs = planned.Filled, append(jobs, planned.Jobs...), append(drop.Blobs, blobsOf(planned.Drops)...)
 		}
 	}
@@ -277,16 +278,23 @@ func (l *shardLook) atDataset(d *worker.Dataset, now logtypes.Time) {
 		l.chooseTables(d, sample, sets, wishes, now)
 	}
 
-	slices.SortStableFunc(jobs, plan.LatestFirst)
-	for _, job := range jobs {
-		lane, due, tables := latestLane, job.Due, l.parse(job.Set.Spec)
-		if due == 0 {
-			lane, due = historyLane, math.MaxInt64
-		}
-		if !slices.Contains(drop.Sets, job.Set.ID) {
-			l.begin(d, summaryKey{set: job.Set.ID, times: job.Times}, lane, due, func(ctx context.Context, t *task) error { return t.summarize(ctx, &job, tables) })
-		}
+	jobs = slices.DeleteFunc(jobs, func(job plan.SummaryJob) bool { return slices.Contains(drop.Sets, job.Set.ID) })
+	for _, pass := range plan.InPasses(&d.Dataset, jobs) {
+		l.beginPass(d, pass)
 	}
+}
+
+func (l *shardLook) beginPass(d *worker.Dataset, jobs []*plan.SummaryJob) {
+	lane, due := latestLane, jobs[0].Due
+	if due == 0 {
+		lane, due = historyLane, math.MaxInt64
+	}
+	keys := sql.Map(jobs, func(job *plan.SummaryJob) summaryKey { return summaryKey{set: job.Set.ID, times: job.Times} })
+	orders := sql.Map(jobs, func(job *plan.SummaryJob) summaryOrder { return summaryOrder{job, l.parse(job.Set.Spec)} })
+	l.beginTogether(d, keys, lane, due, func(ctx context.Context, t *task, chosen []int) []error {
+		t.spare = lane == historyLane && !slices.ContainsFunc(jobs, func(job *plan.SummaryJob) bool { return job.Set.Learned })
+		return t.summarize(ctx, sql.Map(chosen, func(i int) summaryOrder { return orders[i] }))
+	})
 }
 
 // chooseTables begins a job that adds a set, if one is wanted.
@@ -319,52 +327,76 @@ func (l *shardLook) chooseTables(d *worker.Dataset, sample *shard.Block, sets []
 
 // begin runs a job on the dataset as the look saw it, unless its key is taken or its lane is full.
 func (l *shardLook) begin(d *worker.Dataset, key summaryKey, in lane, due logtypes.Time, do func(context.Context, *task) error) {
-	key.shard, key.dataset = l.view.Shard, d.ID
+	l.beginTogether(d, []summaryKey{key}, in, due, func(ctx context.Context, t *task, _ []int) []error { return []error{do(ctx, t)} })
+}
+
+// beginTogether is begin for jobs that share one slot. do gets the indexes of those whose keys are free, and returns an error for each.
+func (l *shardLook) beginTogether(d *worker.Dataset, keys []summaryKey, in lane, due logtypes.Time, do func(context.Context, *task, []int) []error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	_, taken := l.resting[key]
-	l.stock.jobs++
-	if taken || l.free[in] == 0 {
-		l.starved = l.starved || !taken
+	l.stock.jobs += len(keys)
+	var chosen []int
+	for i := range keys {
+		keys[i].shard, keys[i].dataset = l.view.Shard, d.ID
+		if _, taken := l.resting[keys[i]]; !taken {
+			chosen = append(chosen, i)
+		}
+	}
+	if len(chosen) == 0 || l.free[in] == 0 {
+		l.starved = l.starved || len(chosen) > 0
 		return
 	}
-	l.resting[key] = time.Time{}
+	for _, i := range chosen {
+		l.resting[keys[i]] = time.Time{}
+	}
 	l.free[in]--
-	t := l.newTask(key.shard, d.ID, &replay.Snapshot{Dataset: d.Dataset, Position: l.view.Position}, due)
+	t := l.newTask(l.view.Shard, d.ID, &replay.Snapshot{Dataset: d.Dataset, Position: l.view.Position}, due)
 	l.work.Go(func() {
 		ctx, cancel := context.WithTimeout(l.ctx, summaryTimeout)
 		defer cancel()
 		began := time.Now()
-		err := catchPanic(func() error { return do(ctx, t) })
-		if lost, ok := errors.AsType[*unreadableSummary](err); ok {
-			err = t.dropSummaries(ctx, lost.summary)
+		var failures []error
+		if err := catchPanic(func() error { failures = do(ctx, t, chosen); return nil }); err != nil {
+			failures = slices.Repeat([]error{err}, len(chosen))
 		}
-		l.end(key, in, time.Since(began), err)
+		rests := map[summaryKey]time.Duration{}
+		for n, err := range failures {
+			if lost, ok := errors.AsType[*unreadableSummary](err); ok {
+				err = t.dropSummaries(ctx, lost.summary)
+			}
+			rests[keys[chosen[n]]] = l.restAfter(keys[chosen[n]], time.Since(began), err)
+		}
+		l.end(t.shard, in, rests)
 	})
 }
 
-func (k *keeper) end(key summaryKey, in lane, took time.Duration, err error) {
-	rest := max(restAfterSummary, failureShare*took)
+// restAfter reports a job's failure, and returns how long its key stays taken.
+func (k *keeper) restAfter(key summaryKey, took time.Duration, err error) time.Duration {
 	switch {
-	case err == nil || errors.Is(err, errRemoved):
-		rest = tick // A record that was void must not be tried again before this node has seen why.
+	case err == nil || errors.Is(err, errRemoved) || errors.Is(err, errCramped):
+		return tick // A record that was void must not be tried again before this node has seen why.
 	case errors.Is(err, errTooManyRemoved):
-		rest = shard.AnnouncementLasts
-	case k.cfg.Hurry:
-		rest = time.Second
-		fallthrough
-	default:
-		if !errors.Is(err, context.Canceled) && !errors.Is(err, errCostly) {
-			k.metrics.summaries.WithLabelValues(failed).Inc()
-			k.logger.Warn("a job for summaries failed, and will be tried again", "shard", key.shard, "dataset", key.dataset, "error", err)
-		}
+		return shard.AnnouncementLasts
+	case !errors.Is(err, context.Canceled) && !errors.Is(err, errCostly):
+		k.metrics.summaries.WithLabelValues(failed).Inc()
+		k.logger.Warn("a job for summaries failed, and will be tried again", "shard", key.shard, "dataset", key.dataset, "error", err)
 	}
+	if k.cfg.Hurry {
+		return time.Second
+	}
+	return max(restAfterSummary, failureShare*took)
+}
+
+func (k *keeper) end(at logtypes.Shard, in lane, rests map[summaryKey]time.Duration) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.resting[key] = time.Now().Add(rest)
+	now := time.Now()
+	for key, rest := range rests {
+		k.resting[key] = now.Add(rest)
+	}
 	k.free[in]++
 	for s, kept := range k.shards {
-		if kept.starved || s == key.shard {
+		if kept.starved || s == at {
 			kept.due = time.Time{}
 		}
 	}

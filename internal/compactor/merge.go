@@ -79,6 +79,9 @@ func withNiceness(yield func(steps int), steps int, work func()) {
 // backgroundNiceness puts a thread behind every role's, with a sixth of the usual share of a contested core.
 const backgroundNiceness = 8
 
+// spareNiceness leaves a thread a twentieth of the usual share. It is for filling in history for wishes, which queries make just when they need processors.
+const spareNiceness = 14
+
 // nicenessFor is the niceness of a job that is some time overdue. Its share rises with the
 // backlog: after grace it is level with the log, and ahead of the queries that the
 // backlog makes dearer. Otherwise a busy machine would pile up small blocks, and get busier.

@@ -19,7 +19,7 @@ type metrics struct {
 
 	summaries                                       *prometheus.CounterVec
 	summarizedRows, rereadRows, summaryBytesWritten prometheus.Counter
-	correctedSummaries, removedRows                 prometheus.Counter
+	sharedRows, correctedSummaries, removedRows     prometheus.Counter
 }
 
 func newMetrics(reg prometheus.Registerer, stock func() summaryStock) metrics {
@@ -47,6 +47,7 @@ func newMetrics(reg prometheus.Registerer, stock func() summaryStock) metrics {
 		summaries: with.NewCounterVec(prometheus.CounterOpts{
 			Name: "shardlog_summaries_total", Help: "Jobs for summaries: built from blocks, merged from others, void, or failed."}, []string{"outcome"}),
 		summarizedRows:      counter("summarized_rows_total", "Rows read into summaries, once for each set of tables."),
+		sharedRows:          counter("shared_rows_total", "Rows read into summaries from blocks that had been fetched and decoded for another set."),
 		rereadRows:          counter("reread_rows_total", "Rows read again for tables that finer summaries lacked."),
 		summaryBytesWritten: counter("summary_bytes_total", "Bytes of summaries written."),
 		correctedSummaries:  counter("corrected_summaries_total", "Summaries that were brought up to date with deletes."),

@@ -102,6 +102,8 @@ type Node struct {
 	jobsOf   map[shard.TenantID]int
 	slow     slowQueue
 	failures map[blockKey]*failure
+	// fewValued has when each was found to be of no use to regroup by.
+	fewValued map[datasetField]time.Time
 }
 
 type blockKey struct {
@@ -139,7 +141,7 @@ func New(cfg Config, logger *slog.Logger, reg prometheus.Registerer) *Node {
 	if cfg.Hurry {
 		n.policy, n.helpedRows = plan.Hurry, hurriedHelpedRows
 	}
-	n.policy.JobBytes, n.policy.Regroup.FieldOf = cfg.MemoryBytes, fieldOfDelete
+	n.policy.JobBytes = cfg.MemoryBytes
 	n.policy.Summaries.Shards = cfg.Layout.Shards
 	n.keys.all, n.buckets.most = map[shard.DatasetID]keyChoice{}, int(cfg.MemoryBytes/16/knownBucketBytes)
 	n.keeper = newKeeper(n)
@@ -223,7 +225,7 @@ func (n *Node) look(v worker.View) {
 			continue
 		}
 		policy := n.policy
-		policy.EraseFirst = failing[d.ID]
+		policy.EraseFirst, policy.Regroup.FieldOf = failing[d.ID], n.fieldsOfDeletes(d.ID)
 		helped := n.cfg.Helpers != nil && (len(d.Deletes) > 0 || d.Announcement != nil) && d.Rows() >= n.helpedRows
 		for _, j := range policy.Jobs(&d.Dataset, now, func(id shard.BlockID) bool { return n.busy[blockKey{v.Shard, id}] }) {
 			// A pass over a long history is overdue long before it ends, and a stand-by would only do the same blocks

@@ -1,9 +1,11 @@
 package compactor
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/compactor/plan"
@@ -36,13 +38,44 @@ func (k *knownBuckets) put(id shard.BlobID, b block.Bucket) {
 	k.all[id] = b
 }
 
-// fieldOfDelete is a plan.RegroupPolicy's FieldOf.
-func fieldOfDelete(d *shard.Predicate) string {
-	c, err := replay.Criterion(*d)
-	if err != nil {
-		return ""
+// A datasetField names one field of a dataset.
+type datasetField struct {
+	dataset shard.DatasetID
+	name    string
+}
+
+// fieldsOfDeletes returns a plan.RegroupPolicy's FieldOf for one dataset. That needs n.mu.
+func (n *Node) fieldsOfDeletes(id shard.DatasetID) func(*shard.Predicate) string {
+	return func(d *shard.Predicate) string {
+		c, err := replay.Criterion(*d)
+		if err != nil || time.Since(n.fewValued[datasetField{id, c.EqualField()}]) < n.policy.KeysLife {
+			return ""
+		}
+		return c.EqualField()
 	}
-	return c.EqualField()
+}
+
+// hasFewValues reports whether a job's field is of no use to regroup by, and then keeps it out of plans for a while.
+// Blocks are regrouped only once, so it would also shut out a better one.
+func (t *task) hasFewValues(ctx context.Context, j plan.Job) bool {
+	largest := slices.MaxFunc(j.Inputs, func(a, b *shard.Block) int { return cmp.Compare(a.Rows, b.Rows) })
+	source, err := replay.OpenBlock(ctx, t.cfg.Blobs, t.shard, largest)
+	if err != nil {
+		return false // The merge will meet that too.
+	}
+	for i, end := source.Header.Find(j.By); i < end; i++ {
+		info, least := source.Info(i), t.policy.Regroup.LeastValues()
+		if info.Entries >= least || info.Kind == block.Float || info.Kind == block.Int && uint64(info.MaxInt-info.MinInt) >= uint64(least) {
+			return false
+		}
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.fewValued == nil || len(t.fewValued) >= maxRemembered {
+		t.fewValued = map[datasetField]time.Time{}
+	}
+	t.fewValued[datasetField{t.dataset, j.By}] = time.Now()
+	return true
 }
 
 // isMissed reports whether b's bucket shows that none of the deletes that it has not been searched for matches a row.

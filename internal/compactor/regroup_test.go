@@ -1,6 +1,7 @@
 package compactor
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -81,4 +82,39 @@ func TestDeletesFindAllTheirRowsInRegroupedBlocks(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestOneDeleteRegroupsByAFieldOnlyIfThatHasManyValues(t *testing.T) {
+	for where, want := range map[string]int{"who = 'user-7'": 8, "level = 'odd'": 1} {
+		simtime.Test(t, func(t *testing.T) {
+			s := newSummarized(t, 1)
+			s.cfg.Hurry = false
+			n := New(s.cfg, slog.New(slog.DiscardHandler), nil)
+			n.policy.Search.ShardRows, n.policy.Regroup.BucketRows = 1, 500
+			ctx, cancel := context.WithCancel(t.Context())
+			var running sync.WaitGroup
+			running.Go(func() { _ = n.Run(ctx) })
+			s.node = n
+			defer running.Wait()
+			defer cancel()
+
+			hour, rows := time.Now().Add(-5*time.Hour).Truncate(time.Hour), make([]block.Row, 5000)
+			for i := range rows {
+				level := []string{"odd", "usual"}[min(i%1000, 1)]
+				rows[i] = block.Row{Time: hour.UnixNano() + int64(i)*1e8, Fields: map[string]any{"who": fmt.Sprint("user-", i%1000), "level": level}}
+			}
+			s.save(rows)
+			time.Sleep(time.Minute)
+			_, err := s.client.Delete(t.Context(), summarizedID, dataset.Deletion{Where: where, Force: true})
+			s.must(err)
+			time.Sleep(time.Minute)
+			d, visible := s.dataset(), 0
+			for _, b := range d.Blocks {
+				visible += int(b.Rows - cmp.Or(b.Vector, new(shard.Vector)).Rows)
+			}
+			if len(d.Blocks) != want || visible != len(rows)-5 {
+				t.Errorf("after %s, %d blocks have %d rows", where, len(d.Blocks), visible)
+			}
+		})
+	}
 }

@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	dto "github.com/prometheus/client_model/go"
+
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
 	"github.com/lanternwatch/shardlog/internal/base/version"
@@ -81,16 +83,20 @@ func (s *summarized) ingest(seconds int) {
 				"who": fmt.Sprint("user-", s.rng.IntN(30)), "ms": s.rng.IntN(1000), "item": fmt.Sprint(s.rng.IntN(200)),
 			}}
 		}
-		data, err := block.Build(rows, block.Fast)
-		s.must(err)
-		b, err := block.Open(data)
-		s.must(err)
-		header, _ := block.HeaderBytes(data)
-		upload := shard.Upload{Rows: uint32(b.Rows), HeaderBytes: uint32(header), MinTime: logtypes.Time(b.MinTime), MaxTime: logtypes.Time(b.MaxTime)}
-		_, err = s.client.Save(s.Context(), summarizedID, 0, writer.Block{Bytes: data, Upload: upload, Batches: make([]shard.Batch, 1)})
-		s.must(err)
+		s.save(rows)
 		time.Sleep(time.Second)
 	}
+}
+
+func (s *summarized) save(rows []block.Row) {
+	data, err := block.Build(rows, block.Fast)
+	s.must(err)
+	b, err := block.Open(data)
+	s.must(err)
+	header, _ := block.HeaderBytes(data)
+	upload := shard.Upload{Rows: uint32(b.Rows), HeaderBytes: uint32(header), MinTime: logtypes.Time(b.MinTime), MaxTime: logtypes.Time(b.MaxTime)}
+	_, err = s.client.Save(s.Context(), summarizedID, 0, writer.Block{Bytes: data, Upload: upload, Batches: make([]shard.Batch, 1)})
+	s.must(err)
 }
 
 func (s *summarized) delete(who string) {
@@ -355,6 +361,55 @@ func TestWishesThatDoNotPayAreLeftOut(t *testing.T) {
 		}
 		if got := strings.Join(left, " "); err != nil || got != want {
 			t.Errorf("a budget of %v leaves out %q, want %q: %v", budget, got, want, err)
+		}
+	}
+}
+
+func TestSetsShareAPassOverNewRows(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		s := newSummarized(t, 1)
+		defer func() { s.stop() }()
+		s.restart(time.Hour)
+		s.ingest(12)
+		table := summary.Set{{Keys: summary.Keys{{Field: "rare", Detail: engine.Values}, {Field: "who", Detail: engine.Values}}}}
+		_, err := s.client.Append(t.Context(), 0, &shard.WishTable{Dataset: summarizedID, Wish: shard.Wish{Spec: table.Encode(), Fields: table.Fields()}})
+		s.must(err)
+		for i := range 5 {
+			s.ingest(6)
+			s.delete(fmt.Sprint("user-", i))
+			s.check()
+		}
+		time.Sleep(2 * time.Minute)
+		s.check()
+		var shared dto.Metric
+		s.must(s.node.metrics.sharedRows.Write(&shared))
+		if sets, rows := len(s.dataset().SummarySets), shared.GetCounter().GetValue(); sets != 2 || rows < 1000 {
+			t.Errorf("%d sets shared %v rows", sets, rows)
+		}
+	})
+}
+
+func TestTheLaterJobsOfAPassGiveWayWhenMemoryIsShort(t *testing.T) {
+	data, err := block.Build([]block.Row{{Time: 1, Fields: map[string]any{"who": "me"}}}, block.Fast)
+	if err != nil {
+		t.Fatal(err)
+	}
+	rows, err := block.Open(data)
+	if err != nil {
+		t.Fatal(err)
+	}
+	minute, all := rangeOf(shard.Interval{To: logtypes.Time(time.Minute)}), make([]*building, 3)
+	for i := range all {
+		all[i] = &building{builder: summary.NewBuilder(summary.Set{{Keys: summary.Keys{{Field: "who", Detail: engine.Values}}}}, minute, 1, true)}
+		all[i].note(all[i].builder.AddBlock(t.Context(), engine.Block{Header: rows.Header, Columns: rows}, minute))
+	}
+	each := all[0].builder.Memory()
+	for _, c := range []struct{ memory, left int }{{3 * each, 3}, {3*each - 1, 2}, {0, 1}} {
+		(&task{Node: &Node{keeper: &keeper{jobBytes: c.memory}}}).makeRoomAmong(all)
+		for i, b := range all {
+			if (b.err == nil) != (i < c.left) {
+				t.Errorf("with %d bytes for jobs of %d, job %d has %v", c.memory, each, i, b.err)
+			}
 		}
 	}
 }

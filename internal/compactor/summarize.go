@@ -4,10 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/blob"
@@ -64,67 +61,123 @@ func rangeOf(times shard.Interval) sql.Range {
 	return sql.Range{Min: int64(times.From), Max: int64(times.To) - 1}
 }
 
+// errCramped ends a job that left too little memory for the others of its pass. It is planned again.
+var errCramped = errors.New("the summaries of one pass take too much memory together")
+
+// A summaryOrder is a job, and the tables of its set.
+type summaryOrder struct {
+	*plan.SummaryJob
+	tables summary.Set
+}
+
 // building is a summary that is being made.
 type building struct {
 	*task
 	job     *plan.SummaryJob
+	made    shard.Summary
 	builder *summary.Builder
 	// removed has the rows that the sources' tables count and deletes hide.
 	removed []block.MergeInput
+	// err is set once the job has failed, and builder is then nil.
+	err error
 }
 
-// summarize does a job, and saves its summary.
-func (t *task) summarize(ctx context.Context, job *plan.SummaryJob, tables summary.Set) error {
-	err := t.build(ctx, job, tables)
-	if writer.IsLoss(err) && t.isOutdated(job.Blocks, t.snap.Position) {
-		return errRemoved // It was collected, rightly.
+func (b *building) note(err error) {
+	if err != nil && b.err == nil {
+		b.err, b.builder = err, nil
 	}
-	return err
 }
 
-func (t *task) build(ctx context.Context, job *plan.SummaryJob, tables summary.Set) error {
-	made := shard.Summary{Set: job.Set.ID, Times: job.Times, Through: t.snap.Position}
-	if len(job.Sources) > 0 {
+// summarize does some sets' jobs for one cell in one pass over their blocks, and saves the summaries. Their sources must
+// await the same deletes. Each job fails for itself.
+func (t *task) summarize(ctx context.Context, orders []summaryOrder) []error {
+	through := t.snap.Position
+	if sources := orders[0].Sources; len(sources) > 0 {
 		// The blocks are read as the sources saw them, and the result is corrected for later deletes as a whole.
-		if later := t.snap.DeletesAfter(job.Sources[0]); len(later) > 0 {
-			made.Through, t.snap.Deletes = later[0].Position-1, t.snap.Deletes[:len(t.snap.Deletes)-len(later)]
+		if later := t.snap.DeletesAfter(sources[0]); len(later) > 0 {
+			through, t.snap.Deletes = later[0].Position-1, t.snap.Deletes[:len(t.snap.Deletes)-len(later)]
 		}
 	}
-	made.Position = made.Through
-	for _, s := range job.Sources {
-		made.Rows += s.Rows
+	var all []*building
+	var blocks []*shard.Block
+	for _, order := range orders {
+		b := t.newBuilding(order, through)
+		for i := 0; i < len(order.Sources) && b.err == nil; i++ {
+			b.note(b.addSource(ctx, order.Sources[i], b.made.Rows <= maxRereadRows))
+		}
+		all, blocks = append(all, b), append(blocks, order.Blocks...)
+		t.makeRoomAmong(all)
+	}
+	slices.SortFunc(blocks, func(a, b *shard.Block) int { return cmp.Compare(a.ID, b.ID) })
+	for _, listed := range slices.Compact(blocks) {
+		var readers []blockReader
+		for _, b := range all {
+			if b.err == nil && b.job.Lists(listed) {
+				readers = append(readers, b.list(listed))
+			}
+		}
+		t.addBlock(ctx, listed, readers...)
+		t.makeRoomAmong(all)
+	}
+	return sql.Map(all, func(b *building) error {
+		if b.err == nil {
+			b.note(b.finish(ctx))
+		}
+		if writer.IsLoss(b.err) && t.isOutdated(b.job.Blocks, t.snap.Position) {
+			return errRemoved // It was collected, rightly.
+		}
+		return b.err
+	})
+}
+
+func (t *task) newBuilding(order summaryOrder, through logtypes.Position) *building {
+	b := &building{
+		task: t, job: order.SummaryJob, made: shard.Summary{Set: order.Set.ID, Times: order.Times, Position: through, Through: through},
+		builder: summary.NewBuilder(order.tables, rangeOf(order.Times), int64(order.ExpectedRows), t.cfg.Hurry),
+	}
+	b.builder.MostBytes, b.builder.MostMemory = order.MostBytes, t.keeper.jobBytes
+	for _, s := range order.Sources {
+		b.made.Rows += s.Rows
 		if len(s.Removed) > 0 {
-			made.Position = min(made.Position, s.Position)
+			b.made.Position = min(b.made.Position, s.Position)
 		}
 	}
-	b := building{
-		task: t, job: job,
-		builder: summary.NewBuilder(tables, rangeOf(job.Times), int64(job.ExpectedRows), t.cfg.Hurry),
-	}
-	b.builder.MostBytes, b.builder.MostMemory = job.MostBytes, t.keeper.jobBytes
-	for _, s := range job.Sources {
-		if err := b.addSource(ctx, s, made.Rows <= maxRereadRows); err != nil {
-			return err
+	return b
+}
+
+// makeRoomAmong ends the later jobs of a pass, rather than have any give up a table that it would have room for alone.
+func (t *task) makeRoomAmong(all []*building) {
+	taken := 0
+	for _, b := range all {
+		switch {
+		case b.err != nil:
+		case taken > 0 && taken+b.builder.Memory() > t.keeper.jobBytes:
+			b.note(errCramped)
+		default:
+			taken += b.builder.Memory()
 		}
 	}
-	for _, listed := range job.Blocks {
-		parts := job.Unsummarized(listed)
-		if err := b.addBlock(ctx, listed, parts, b.builder.AddBlock); err != nil {
-			return err
-		}
-		for _, part := range parts {
-			rows := plan.RowsIn(listed, part)
-			made.Rows += rows
-			t.metrics.summarizedRows.Add(float64(rows))
-		}
-		made.Blocks = append(made.Blocks, listed.ID)
+}
+
+// list adds a block to the summary's, and returns what must be read of it.
+func (b *building) list(listed *shard.Block) blockReader {
+	parts := b.job.Unsummarized(listed)
+	for _, part := range parts {
+		rows := plan.RowsIn(listed, part)
+		b.made.Rows += rows
+		b.metrics.summarizedRows.Add(float64(rows))
 	}
+	b.made.Blocks = append(b.made.Blocks, listed.ID)
+	return blockReader{b, parts, b.builder.AddBlock}
+}
+
+func (b *building) finish(ctx context.Context) error {
 	var data []byte
 	var removed *block.Block
-	err := t.yielding(ctx, 0, func() (err error) {
+	err := b.yielding(ctx, 0, func() (err error) {
 		var headerBytes int
 		data, headerBytes, err = b.builder.Finish()
-		made.Bytes, made.HeaderBytes = uint32(len(data)), uint32(headerBytes)
+		b.made.Bytes, b.made.HeaderBytes = uint32(len(data)), uint32(headerBytes)
 		if err == nil {
 			removed, err = joinRows(b.removed)
 		}
@@ -133,7 +186,7 @@ func (t *task) build(ctx context.Context, job *plan.SummaryJob, tables summary.S
 	if err != nil {
 		return err
 	}
-	return t.saveSummary(ctx, job, made, data, removed)
+	return b.saveSummary(ctx, b.job, b.made, data, removed)
 }
 
 // addSource merges a summary. If that lacks a table, its rows may be read again for it.
@@ -162,8 +215,9 @@ func (b *building) addSource(ctx context.Context, s *shard.Summary, mayReread bo
 	}
 	b.metrics.rereadRows.Add(float64(s.Rows))
 	for _, id := range s.Blocks {
-		if err := b.addBlock(ctx, b.snap.Block(id), []shard.Interval{s.Times}, b.builder.AddLacking); err != nil {
-			return err
+		b.addBlock(ctx, b.snap.Block(id), blockReader{b, []shard.Interval{s.Times}, b.builder.AddLacking})
+		if b.err != nil {
+			return b.err
 		}
 	}
 	for _, rows := range removed {
@@ -176,33 +230,58 @@ func (b *building) addSource(ctx context.Context, s *shard.Summary, mayReread bo
 	return nil
 }
 
-// addBlock gives add a block's visible rows in some parts of the cell.
-func (b *building) addBlock(ctx context.Context, listed *shard.Block, parts []shard.Interval, add func(context.Context, engine.Block, sql.Range) error) error {
-	if len(parts) == 0 {
-		return nil
+// A blockReader gives add a block's visible rows in some parts of its cell.
+type blockReader struct {
+	*building
+	parts []shard.Interval
+	add   func(context.Context, engine.Block, sql.Range) error
+}
+
+// addBlock fetches and decodes each column once for all readers, and notes their failures.
+func (t *task) addBlock(ctx context.Context, listed *shard.Block, readers ...blockReader) {
+	readers = slices.DeleteFunc(readers, func(r blockReader) bool { return len(r.parts) == 0 })
+	if len(readers) == 0 {
+		return
 	}
-	source, err := replay.OpenBlock(ctx, b.cfg.Blobs, b.shard, listed)
+	var fields []string
+	for _, r := range readers {
+		fields = append(fields, r.job.Set.Fields...)
+	}
+	in, textBytes, err := t.openVisible(ctx, listed, fields)
+	if err == nil {
+		err = t.yielding(ctx, textBytes, func() error {
+			for n, r := range readers {
+				for i := 0; i < len(r.parts) && r.err == nil; i++ {
+					if n > 0 {
+						t.metrics.sharedRows.Add(float64(plan.RowsIn(listed, r.parts[i])))
+					}
+					r.note(catchPanic(func() error { return r.add(ctx, in, rangeOf(r.parts[i])) }))
+				}
+			}
+			return nil
+		})
+	}
+	for _, r := range readers {
+		r.note(err)
+	}
+}
+
+// openVisible fetches some fields of a block, and finds its hidden rows.
+func (t *task) openVisible(ctx context.Context, b *shard.Block, fields []string) (in engine.Block, textBytes int64, _ error) {
+	source, err := replay.OpenBlock(ctx, t.cfg.Blobs, t.shard, b)
 	if err != nil {
-		return err
+		return in, 0, err
 	}
-	hidden, err := b.hidden(ctx, listed, source.Header, source)
-	delete(b.hiddenRows, listed.ID)
+	hidden, err := t.hidden(ctx, b, source.Header, source)
+	delete(t.hiddenRows, b.ID)
 	if err != nil {
-		return err
+		return in, 0, err
 	}
-	columns := columnsFor(source.Header, b.job.Set.Fields)
+	columns := columnsFor(source.Header, fields)
 	source, err = source.Prefetch(columns)
-	if err != nil {
-		return err
-	}
-	in := b.columnsOf(source.Header, source)
+	in = t.columnsOf(source.Header, source)
 	in.Hidden = hidden
-	return b.yielding(ctx, textBytesOf(source.Header, columns), func() (err error) {
-		for _, part := range parts {
-			err = cmp.Or(err, add(ctx, in, rangeOf(part)))
-		}
-		return err
-	})
+	return in, textBytesOf(source.Header, columns), err
 }
 
 // columnsFor returns time and the columns of some fields, ascending.
@@ -222,120 +301,4 @@ func textBytesOf(h *block.Header, columns []int) (bytes int64) {
 		bytes += int64(h.Info(i).TextBytes)
 	}
 	return bytes
-}
-
-// joinRows returns one block of the inputs' rows, or nil if there are none.
-func joinRows(inputs []block.MergeInput) (*block.Block, error) {
-	if len(inputs) == 0 {
-		return nil, nil
-	}
-	merge, err := block.NewMerge(inputs)
-	if err != nil {
-		return nil, err
-	}
-	defer merge.Release()
-	written, err := merge.Write(nil, block.MaxRows, block.Fast)
-	switch {
-	case err != nil || len(written) == 0:
-		return nil, err
-	case len(written) > 1:
-		return nil, block.ErrTooLarge
-	}
-	return written[0], nil
-}
-
-// uploads are blobs that one record will name.
-type uploads struct {
-	*task
-	names []shard.BlobID
-	data  [][]byte
-}
-
-func (u *uploads) add(ctx context.Context, data []byte) (shard.BlobID, error) {
-	name, err := u.client.NewBlock(ctx, u.dataset, u.shard, uploadLead)
-	u.names, u.data = append(u.names, name), append(u.data, data)
-	return name, err
-}
-
-// addRemoval takes a block of removed rows, or nil.
-func (u *uploads) addRemoval(ctx context.Context, rows *block.Block) (r shard.Removal, err error) {
-	if rows != nil {
-		r.Rows, r.Bytes = uint32(rows.Rows), uint32(rows.Bytes)
-		r.Blob, err = u.add(ctx, rows.Data())
-	}
-	return r, err
-}
-
-// commit stores the blobs and appends the record, and reports whether that took effect.
-func (u *uploads) commit(ctx context.Context, record shard.Record) (bool, error) {
-	g, uploading := errgroup.WithContext(ctx)
-	g.SetLimit(fetchers)
-	for i, name := range u.names {
-		g.Go(func() error { return u.cfg.Blobs.Put(uploading, name.Name(u.shard), u.data[i]) })
-	}
-	if err := g.Wait(); err != nil {
-		u.client.DiscardRefused(ctx, u.shard, err, u.names...)
-		return false, fmt.Errorf("storing summaries: %w", err)
-	}
-	verdict, err := u.append(ctx, record)
-	if err == nil && verdict.Outcome.Abandoned() && len(u.names) > 0 {
-		u.client.Discard(ctx, u.shard, u.names...)
-	}
-	if err == nil && verdict.Outcome == shard.OverQuota {
-		err = errors.New("the dataset has as many summaries as it may")
-	}
-	return err == nil && verdict.Outcome == shard.Applied, err
-}
-
-// isOutdated reports whether what the job has read may have been erased since, and left the disks.
-// Its blobs would only put that back there until their record was judged void.
-func (t *task) isOutdated(blocks []*shard.Block, position logtypes.Position) bool {
-	now, _ := t.current()
-	return now.HasRetiredAfter(position) || slices.ContainsFunc(blocks, func(b *shard.Block) bool { return now.Block(b.ID) == nil })
-}
-
-func (t *task) saveSummary(ctx context.Context, job *plan.SummaryJob, made shard.Summary, data []byte, removed *block.Block) (err error) {
-	counted := t.snap.Position
-	if removed != nil {
-		counted = made.Position
-	}
-	if t.isOutdated(job.Blocks, counted) {
-		t.metrics.summaries.WithLabelValues(voided).Inc()
-		return nil
-	}
-	out := uploads{task: t}
-	made.Blob, err = out.add(ctx, data)
-	if err != nil {
-		return err
-	}
-	if removed != nil {
-		made.Removed = make([]shard.Removal, 1)
-		made.Removed[0], err = out.addRemoval(ctx, removed)
-		if err != nil {
-			return err
-		}
-	}
-	saved, err := out.commit(ctx, &shard.SaveSummary{Dataset: t.dataset, Summary: made, Replaces: blobsOf(job.Replaces)})
-	switch {
-	case saved && len(job.Sources) > 0:
-		t.metrics.summaries.WithLabelValues(merged).Inc()
-	case saved:
-		t.metrics.summaries.WithLabelValues(built).Inc()
-	case err == nil:
-		t.metrics.summaries.WithLabelValues(voided).Inc()
-	}
-	t.metrics.summaryBytesWritten.Add(float64(len(data)))
-	return err
-}
-
-func blobsOf(summaries []*shard.Summary) (blobs []shard.BlobID) {
-	for _, s := range summaries {
-		blobs = append(blobs, s.Blob)
-	}
-	return blobs
-}
-
-func (t *task) dropSummaries(ctx context.Context, summaries ...*shard.Summary) error {
-	_, err := t.append(ctx, &shard.DropSummaries{Dataset: t.dataset, Blobs: blobsOf(summaries)})
-	return err
 }

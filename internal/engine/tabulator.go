@@ -216,11 +216,16 @@ func (table *Table) add(s *vector.Scanner, standIn func(measure int, own agg.Agg
 	}
 }
 
-func (t *Tabulator) keepWithinMemory() {
-	total := 0
+// Bytes is about the memory of all tables.
+func (t *Tabulator) Bytes() (total int) {
 	for _, table := range t.Tables {
 		total += table.bytes
 	}
+	return total
+}
+
+func (t *Tabulator) keepWithinMemory() {
+	total := t.Bytes()
 	for t.MaxBytes > 0 && total > t.MaxBytes {
 		largest := slices.MaxFunc(t.Tables, func(a, b *Table) int { return cmp.Compare(a.bytes, b.bytes) })
 		total -= largest.bytes

@@ -172,6 +172,14 @@ func (b *Builder) AddLacking(ctx context.Context, from engine.Block, within sql.
 	return b.tabulator.Scan(ctx, from, within.Intersect(b.times), b.lacking)
 }
 
+// Memory is about what the tables take so far, in bytes.
+func (b *Builder) Memory() int {
+	if b.tabulator == nil {
+		return 0
+	}
+	return b.tabulator.Bytes()
+}
+
 // Supplied says that AddLacking has had all the rows of the latest summary.
 func (b *Builder) Supplied() { b.lacking = nil }
 

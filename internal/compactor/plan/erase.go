@@ -41,6 +41,28 @@ func (p Policy) erasureOf(d *shard.Dataset) erasure {
 	return erasure{dataset: d, wait: min(wait, breakEven(d)), expiredWait: min(p.EraseExpired, wait), step: p.Fresh / 2}
 }
 
+// SummariesOf returns the policy for one dataset's summaries just now.
+func (p Policy) SummariesOf(d *shard.Dataset, now logtypes.Time) *SummaryPolicy {
+	if len(d.Deletes) == 0 {
+		return &p.Summaries
+	}
+	// Nothing but erasure rewrites a bucket. So the deletes that came after one was written are pending at least until their pass begins.
+	written := logtypes.Position(math.MaxUint64)
+	for _, b := range d.Blocks {
+		if Level(b.Level).IsRegrouped() && p.Summaries.Lists(b) {
+			written = min(written, b.Stamp)
+		}
+	}
+	wait := p.erasureOf(d).wait
+	isHeld := func(x shard.Predicate) bool {
+		return x.Position > max(written, d.Hastened) && now < x.Time.Add(wait-wait/4)
+	}
+	if i := slices.IndexFunc(d.Deletes, isHeld); i >= 0 {
+		p.Summaries.heldFrom = d.Deletes[i].Position
+	}
+	return &p.Summaries
+}
+
 // breakEven is how long checkpoints take to write as many bytes of conditions as a pass
 // would write of blocks. Erasing then costs at most twice the least possible (ski rental).
 func breakEven(d *shard.Dataset) time.Duration {

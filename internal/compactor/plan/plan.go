@@ -70,7 +70,7 @@ type Policy struct {
 var (
 	Default = Policy{Fresh: 10 * time.Second, Gather: 40 * time.Second, Quiet: time.Minute, Slower: 20, Erase: 90 * day, EraseExpired: time.Hour, Search: dataset.DefaultSearch,
 		ClusterRows: KeepRows / 2, KeysLife: time.Hour, Summaries: DefaultSummaries,
-		Regroup: RegroupPolicy{Cell: time.Hour, Age: 2 * time.Hour, BucketRows: KeepRows, Gap: 10 * time.Second, Seen: 8, Expected: 100}}
+		Regroup: RegroupPolicy{Cell: time.Hour, Age: 70 * time.Minute, BucketRows: KeepRows, Gap: 10 * time.Second, Seen: 8, Expected: 100}}
 	Hurry = Policy{Fresh: 2 * time.Second, Gather: 3 * time.Second, Quiet: 4 * time.Second, Slower: 2, Erase: 2 * time.Second, EraseExpired: 5 * time.Second, Search: dataset.HurriedSearch,
 		ClusterRows: 256, KeysLife: 20 * time.Second, Summaries: HurriedSummaries,
 		Regroup: RegroupPolicy{Cell: 20 * time.Second, Age: 5 * time.Second, BucketRows: 256, Seen: 2}}
@@ -139,7 +139,8 @@ func (p Policy) jobsIn(c cohort, d *shard.Dataset, now logtypes.Time, busy func(
 	var overdue []dueBlock
 	later := Job{Kind: Erase, Due: math.MaxInt64}
 	groups := map[group][]*shard.Block{}
-	erasure, searches, regrouping := p.erasureOf(d), p.searchesOf(d), p.regroupingOf(d, now)
+	erasure, searches := p.erasureOf(d), p.searchesOf(d)
+	regrouping := p.regroupingOf(d, erasure, now)
 	for _, b := range d.Blocks {
 		if cohortOf(b) != c || busy(b.ID) {
 			continue

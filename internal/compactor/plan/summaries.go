@@ -38,6 +38,9 @@ type SummaryPolicy struct {
 	RemovedShare uint64
 	// The learned tables of a cell that lasts may take one in LearnedShare of its rows' bytes, if that is set.
 	LearnedShare uint64
+
+	// heldFrom, unless it is zero, is the position from which deletes are far from being retired.
+	heldFrom logtypes.Position
 }
 
 // DefaultSummaries suits production, and HurriedSummaries lets small tests reach every path.
@@ -170,6 +173,44 @@ type SummaryJob struct {
 
 // LatestFirst orders jobs by their cells' ends.
 func LatestFirst(a, b SummaryJob) int { return cmp.Compare(b.Times.To, a.Times.To) }
+
+// Lists reports whether a block is among the job's.
+func (j *SummaryJob) Lists(b *shard.Block) bool {
+	_, found := slices.BinarySearchFunc(j.Blocks, b.ID, func(own *shard.Block, id shard.BlockID) int { return cmp.Compare(own.ID, id) })
+	return found
+}
+
+// InPasses groups the jobs of different sets that read the same rows, or nearly, so that those are fetched and decoded once. The latest cells come first.
+func InPasses(d *shard.Dataset, jobs []SummaryJob) (passes [][]*SummaryJob) {
+	type pass struct {
+		times    shard.Interval
+		lastRead shard.BlockID
+		awaited  int
+		isDue    bool
+	}
+	slices.SortStableFunc(jobs, LatestFirst)
+	places := map[pass]int{}
+	for i := range jobs {
+		job := &jobs[i]
+		key := pass{times: job.Times, isDue: job.Due != 0}
+		if len(job.Sources) > 0 {
+			key.awaited = len(d.DeletesAfter(job.Sources[0]))
+		}
+		reads := false
+		for n := len(job.Blocks) - 1; n >= 0 && !reads; n-- {
+			key.lastRead, reads = job.Blocks[n].ID, len(job.Unsummarized(job.Blocks[n])) > 0
+		}
+		at, shares := places[key]
+		if !shares || !reads {
+			at, passes = len(passes), append(passes, nil)
+		}
+		if reads {
+			places[key] = at
+		}
+		passes[at] = append(passes[at], job)
+	}
+	return passes
+}
 
 // Unsummarized returns the parts of the cell in which no source has a block's rows.
 func (j *SummaryJob) Unsummarized(b *shard.Block) (parts []shard.Interval) {
@@ -337,6 +378,9 @@ func (p *summaryPlanner) isSpent(s *shard.Summary) bool {
 	first := p.dataset.DeletesFor(&shard.Block{Stamp: s.Position})
 	if s.RemovedRows() > p.MostRemoved(s) || len(first) == 0 {
 		return true
+	}
+	if p.heldFrom != 0 && first[0].Position >= p.heldFrom {
+		return false // Its blocks have only been regrouped.
 	}
 	// It waits for nearly all of them, since the rewrite of a block voids a job that has read it.
 	var all, waiting uint64
