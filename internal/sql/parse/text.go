@@ -76,6 +76,14 @@ func scan(text string) (*pg.ScanResult, error) {
 
 // scanForParser is scan, and refuses a text that is not safe to parse.
 func scanForParser(text string, opens func(pg.Token) bool) (*pg.ScanResult, error) {
+	// Huge texts are read one at a time, so one whose beginning is already too much should not hold up the others.
+	if len(text) > hugeTextBytes && len(text) <= MaxTextBytes {
+		if begun, _ := scan(text[:longTextBytes]); len(begun.GetTokens()) > 0 {
+			if err := checkSize(begun.Tokens[:len(begun.Tokens)-1]); err != nil { // The last may be cut short.
+				return nil, err
+			}
+		}
+	}
 	scanned, err := scan(text)
 	return scanned, cmp.Or(err, checkSize(scanned.GetTokens()), checkGrammar(scanned.GetTokens(), opens))
 }
