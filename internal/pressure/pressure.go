@@ -84,8 +84,7 @@ func (t *threadTimes) advance() (ran, waited time.Duration) {
 	threads, _ := os.ReadDir(t.dir())
 	next := make(map[string][2]time.Duration, len(threads))
 	for _, thread := range threads {
-		text, _ := os.ReadFile(t.dir() + thread.Name() + "/schedstat")
-		now, ok := parseSchedstat(string(text))
+		now, ok := parseSchedstat(readShort(t.dir() + thread.Name() + "/schedstat"))
 		if !ok {
 			continue // it has just ended
 		}
@@ -97,6 +96,18 @@ func (t *threadTimes) advance() (ran, waited time.Duration) {
 	}
 	t.last = next
 	return ran, waited
+}
+
+// readShort returns a file's first line or so, in a third of the system calls that os.ReadFile makes.
+func readShort(path string) string {
+	fd, err := syscall.Open(path, syscall.O_RDONLY|syscall.O_CLOEXEC, 0)
+	if err != nil {
+		return ""
+	}
+	defer syscall.Close(fd)
+	var text [64]byte
+	n, _ := syscall.Read(fd, text[:])
+	return string(text[:max(n, 0)])
 }
 
 // parseSchedstat reads the nanoseconds on a core and those in its queue.
