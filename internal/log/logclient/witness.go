@@ -20,6 +20,9 @@ const (
 	leastPatience = 50 * time.Millisecond
 	// A witness that was late is not asked first for shunLateFor, unless the others have been late since.
 	shunLateFor = 5 * time.Second
+	// Reads that find more than crowdedCalls waiting at their sequencer leave the confirming to it. They would wait for
+	// their turn anyway, and witnesses would double the calls of a client that may already be behind.
+	crowdedCalls = 32
 )
 
 // An inquiry gathers the testimony for one try of a read. Client.mu guards it.
@@ -54,7 +57,8 @@ func (c *Client) UseWitnesses() { c.usesWitnesses.Store(true) }
 // The control log's never are: its whole crowd shares each round, and would need a second connection.
 func (c *Client) beginInquiry(k *call, sequencer *node) {
 	isRead := k.Op == protocol.OpCommitted || k.Op == protocol.OpRead || k.Op == protocol.OpInspect
-	k.Provisional = isRead && !k.unproven && k.Shard != logtypes.Control && c.usesWitnesses.Load()
+	k.Provisional = isRead && !k.unproven && k.Shard != logtypes.Control && c.usesWitnesses.Load() &&
+		len(sequencer.pending)-sequencer.follows <= crowdedCalls
 	if !k.Provisional {
 		return
 	}

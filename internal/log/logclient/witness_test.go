@@ -160,3 +160,16 @@ func TestAProvisionalAnswerCountsOnlyOnceAWitnessBearsItOut(t *testing.T) {
 		t.Run(name, func(t *testing.T) { inCourt(t, play) })
 	}
 }
+
+func TestAFloodOfReadsAsksFewWitnesses(t *testing.T) {
+	inCourt(t, func(c *court) {
+		for range 1000 {
+			c.start(&call{Request: protocol.Request{Op: protocol.OpCommitted}, done: make(chan struct{})})
+		}
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if asked := len(c.b.pending) + len(c.rest.pending); asked != crowdedCalls+1 {
+			t.Errorf("witnesses were asked %d times", asked)
+		}
+	})
+}
