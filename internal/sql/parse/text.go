@@ -76,16 +76,21 @@ func scan(text string) (*pg.ScanResult, error) {
 
 // scanForParser is scan, and refuses a text that is not safe to parse.
 func scanForParser(text string, opens func(pg.Token) bool) (*pg.ScanResult, error) {
-	// Huge texts are read one at a time, so one whose beginning is already too much should not hold up the others.
-	if len(text) > hugeTextBytes && len(text) <= MaxTextBytes {
-		if begun, _ := scan(text[:longTextBytes]); len(begun.GetTokens()) > 0 {
-			if err := checkSize(begun.Tokens[:len(begun.Tokens)-1]); err != nil { // The last may be cut short.
-				return nil, err
-			}
-		}
+	if err := checkBeginning(text); err != nil {
+		return nil, err
 	}
 	scanned, err := scan(text)
 	return scanned, cmp.Or(err, checkSize(scanned.GetTokens()), checkGrammar(scanned.GetTokens(), opens))
+}
+
+// checkBeginning refuses a huge text whose first tokens are already too much. Huge texts are read one at a time, so it would hold up others.
+func checkBeginning(text string) error {
+	if len(text) <= hugeTextBytes || len(text) > MaxTextBytes {
+		return nil
+	}
+	begun, _ := scan(text[:longTextBytes]) // It fails if the cut is within a string.
+	tokens := begun.GetTokens()
+	return checkSize(tokens[:max(len(tokens)-1, 0)]) // The last may be cut short.
 }
 
 func parseOne(text string) (*pg.ParseResult, error) {
@@ -297,7 +302,7 @@ const scanBytesPerToken, parseBytesPerToken, parseBytesPerChar = 150, 1000, 8
 // Charge charges a planning meter for parsing or splitting a text. The parser
 // is C, and can be neither stopped nor counted while it runs. A short text is free.
 func Charge(m *sql.Meter, text string) error {
-	if len(text) <= longTextBytes || len(text) > MaxTextBytes {
+	if len(text) <= longTextBytes || len(text) > MaxTextBytes || checkBeginning(text) != nil && !strings.Contains(text, ";") {
 		return nil
 	}
 	scanBytes := int64(mostTokens(text)) * scanBytesPerToken
