@@ -22,6 +22,9 @@ type Classes struct {
 // ScanClasses adds the events of the classes whose rows are within a range. The plan's filters, keys and
 // weights must come to the same for a class's row as for each of its events, and raise the same warnings.
 func (p *Partial) ScanClasses(ctx context.Context, c *Classes, within sql.Range) error {
+	if t, ok := p.state.(*tabulating); ok {
+		return t.addClasses(ctx, c, within)
+	}
 	return p.scanThrough(ctx, c.Block, within, func(i int, own agg.Aggregator) agg.Aggregator {
 		adder := agg.ClassAdder{Aggregator: own, Events: c.Events}
 		if i < len(c.States) {
@@ -49,6 +52,9 @@ func (p *Partial) scanThrough(ctx context.Context, b Block, within sql.Range, st
 // AddDifference adds the rows that addAll gives to a partial, less those that addGone gives, which must be among them and be
 // scanned. If there is no telling what is left, as for Subtract, it adds nothing and reports false.
 func (p *Partial) AddDifference(addAll, addGone func(*Partial) error) (ok bool, err error) {
+	if t, ok := p.state.(*tabulating); ok {
+		return true, t.addDifference(p, addAll, addGone)
+	}
 	// Without dictionaries, in which the values that are gone would stay.
 	plan := Counted(p.plan)
 	shared := &Shared{plan: plan, fingerprint: plan.Fingerprint}
@@ -74,4 +80,38 @@ func (p *Partial) AddDifference(addAll, addGone func(*Partial) error) (ok bool, 
 		return false, nil
 	}
 	return true, p.MergeBytes(rest.data)
+}
+
+// A Difference is some classes, less some of the rows that they count.
+type Difference interface {
+	AddClasses(context.Context, *Partial) error
+	AddRemoved(context.Context, *Partial) error
+}
+
+// AddDifferences adds them to a partial together, since subtracting costs about as much as the result is large. It
+// finds the few of which there is no telling what is left by halving, and returns those in their order.
+func AddDifferences[D Difference](ctx context.Context, p *Partial, all []D) (unknown []D, err error) {
+	each := func(add func(D, context.Context, *Partial) error) func(*Partial) error {
+		return func(to *Partial) (err error) {
+			for i := 0; i < len(all) && err == nil; i++ {
+				err = add(all[i], ctx, to)
+			}
+			return err
+		}
+	}
+	if len(all) == 0 {
+		return nil, nil
+	}
+	switch added, err := p.AddDifference(each(D.AddClasses), each(D.AddRemoved)); {
+	case added || err != nil:
+		return nil, err
+	case len(all) == 1:
+		return all, nil
+	}
+	first, err := AddDifferences(ctx, p, all[:len(all)/2])
+	if err != nil {
+		return nil, err
+	}
+	second, err := AddDifferences(ctx, p, all[len(all)/2:])
+	return slices.Concat(first, second), err
 }

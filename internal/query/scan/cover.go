@@ -178,6 +178,11 @@ func (s *Scanner) setOf(stored *shard.SummarySet) summary.Set {
 	return set
 }
 
+// TablesOf returns those of all of a snapshot's sets.
+func (s *Scanner) TablesOf(snapshot *Snapshot) summary.Set {
+	return slices.Concat(sql.Map(snapshot.SummarySets, s.setOf)...)
+}
+
 func (c *Cover) want(snapshot int, b *shard.Block, times []sql.Range) {
 	if c.wanted[snapshot] == nil {
 		c.wanted[snapshot] = map[*shard.Block][]sql.Range{}
@@ -251,11 +256,8 @@ func (c *Cover) take(u *use) {
 			u.times = without(u.times, sql.Range{Min: cells.Floor(unwanted.Min), Max: cells.Floor(unwanted.Max) + u.Width - 1})
 		}
 	}
-	var rows int64
 	parts := c.partsOf(u)
-	for _, p := range parts {
-		rows += p.Rows()
-	}
+	rows := RowsOf(parts)
 	if len(parts) == 0 || rows < u.Work() && !c.scanner.hurry {
 		return
 	}

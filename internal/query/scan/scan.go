@@ -67,6 +67,14 @@ func (p Part) Rows() int64 {
 	return p.evenRows()
 }
 
+// RowsOf adds up the parts' Rows.
+func RowsOf(parts []Part) (rows int64) {
+	for _, p := range parts {
+		rows += p.Rows()
+	}
+	return rows
+}
+
 // evenRows is how many rows the part has if they are spread evenly over the block's times.
 func (p Part) evenRows() int64 {
 	width := func(r sql.Range) float64 { return float64(r.Max) - float64(r.Min) + 1 }

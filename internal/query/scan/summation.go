@@ -31,18 +31,48 @@ func (c *Cover) Scan(ctx context.Context) (Result, error) {
 	if len(c.uses) == 0 {
 		return s.scanBlocks(ctx, job, c.snapshots)
 	}
-	m, shared := c.newSummation(), s.shareFor(job)
+	untouched, parts := c.rest()
+	return c.addUp(ctx, s.shareFor(job), untouched, parts)
+}
+
+// ScanCovered is ScanParts from summaries where it can. The parts share no row.
+func (s *Scanner) ScanCovered(ctx context.Context, job *Job, shared *engine.Shared, parts []Part) (Result, error) {
+	c := s.coverParts(ctx, job, parts)
+	if c == nil {
+		return s.ScanParts(ctx, job, shared, parts)
+	}
+	var left []Part
+	for _, p := range parts {
+		for _, within := range c.leftOf(p) {
+			left = append(left, Part{p.Snapshot, p.Block, within})
+		}
+	}
+	return c.addUp(ctx, shared, nil, left)
+}
+
+// SummarizedRows guesses how many of the parts' rows ScanCovered would not scan.
+func (s *Scanner) SummarizedRows(ctx context.Context, job *Job, parts []Part) int64 {
+	if c := s.coverParts(ctx, job, parts); c != nil {
+		return c.Summarized
+	}
+	return 0
+}
+
+// addUp adds the tables, and scans what they leave, as rest returns that.
+func (c *Cover) addUp(ctx context.Context, shared *engine.Shared, untouched []Snapshot, parts []Part) (Result, error) {
+	s, job, m := c.scanner, c.job, c.newSummation()
 	if err := job.CPU.Admit(ctx, m.work); err != nil {
 		return Result{}, err
 	}
 	workers := min(s.workers, 1+int(m.work/rowsPerWorker))
 	results := make([]Result, workers+3)
 	sums, scans := results[:workers], results[workers:]
-	untouched, parts := c.rest()
 	all, running := errgroup.WithContext(ctx)
 	start := func(work func() error) { all.Go(func() error { return guard.Run(work) }) }
 	start(func() (err error) {
-		scans[0], err = s.scanBlocks(running, job, untouched)
+		if len(untouched) > 0 {
+			scans[0], err = s.scanBlocks(running, job, untouched)
+		}
 		return err
 	})
 	start(func() (err error) {
@@ -257,33 +287,25 @@ func (m *summation) addBatch(ctx context.Context, sum *engine.Partial, batch []*
 		case keeps:
 			err = m.addAndKeep(ctx, sum, l, tag)
 		case len(l.removed) == 0:
-			err = l.addClasses(ctx, sum)
+			err = l.AddClasses(ctx, sum)
 		default:
 			together = append(together, l)
 		}
 	}
-	return cmp.Or(err, m.addOrHalve(ctx, sum, together))
-}
-
-// addOrHalve finds the few tables of which there is no telling what their removed rows leave.
-func (m *summation) addOrHalve(ctx context.Context, sum *engine.Partial, loads []*load) error {
-	added, err := addLessRemoved(ctx, sum, loads)
-	switch half := len(loads) / 2; {
-	case added || err != nil:
+	if err != nil {
 		return err
-	case half == 0:
-		m.giveUp(loads[0])
-		return nil
-	default:
-		return cmp.Or(m.addOrHalve(ctx, sum, loads[:half]), m.addOrHalve(ctx, sum, loads[half:]))
 	}
+	unknown, err := engine.AddDifferences(ctx, sum, together)
+	for _, l := range unknown {
+		m.giveUp(l)
+	}
+	return err
 }
 
 func (m *summation) addAndKeep(ctx context.Context, sum *engine.Partial, l *load, tag blockcache.Tag) error {
 	alone := engine.NewPartial(m.job.Plan, m.job.Memory)
 	defer alone.Release()
-	added, err := addLessRemoved(ctx, alone, []*load{l})
-	if !added || err != nil {
+	if unknown, err := engine.AddDifferences(ctx, alone, []*load{l}); unknown != nil || err != nil {
 		m.giveUp(l)
 		return err
 	}
@@ -297,31 +319,19 @@ func (m *summation) addAndKeep(ctx context.Context, sum *engine.Partial, l *load
 	return sum.MergeBytes(result)
 }
 
-func (l *load) addClasses(ctx context.Context, to *engine.Partial) (err error) {
+// AddClasses and AddRemoved make a load an engine.Difference.
+func (l *load) AddClasses(ctx context.Context, to *engine.Partial) (err error) {
 	for i := 0; i < len(l.times) && l.classes != nil && err == nil; i++ {
 		err = to.ScanClasses(ctx, l.classes, l.times[i])
 	}
 	return err
 }
 
-// addLessRemoved adds nothing, and reports false, if there is no telling what the removed rows leave.
-func addLessRemoved(ctx context.Context, sum *engine.Partial, loads []*load) (added bool, err error) {
-	if len(loads) == 0 {
-		return true, nil
+func (l *load) AddRemoved(ctx context.Context, to *engine.Partial) (err error) {
+	for _, b := range l.removed {
+		for _, times := range l.times {
+			err = cmp.Or(err, to.Scan(ctx, b, times))
+		}
 	}
-	return sum.AddDifference(func(all *engine.Partial) (err error) {
-		for _, l := range loads {
-			err = cmp.Or(err, l.addClasses(ctx, all))
-		}
-		return err
-	}, func(gone *engine.Partial) (err error) {
-		for _, l := range loads {
-			for _, b := range l.removed {
-				for _, times := range l.times {
-					err = cmp.Or(err, gone.Scan(ctx, b, times))
-				}
-			}
-		}
-		return err
-	})
+	return err
 }

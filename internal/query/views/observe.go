@@ -37,6 +37,7 @@ func (set *viewSet) observe(q *query, shards []logtypes.Shard, at policy.Moment)
 	case v != nil && (v.Active || set.admits(v, q, set.firstSights.together, at)):
 		set.maintain(v, q, at.Now)
 	}
+	set.keepTables(q, at)
 	if policy.HasPaused(set.asked, at.Now) {
 		set.askedSince = at.Now
 	}

@@ -56,9 +56,11 @@ func (m *Manager) Scan(ctx context.Context, job *scan.Job, snapshots []scan.Snap
 			if q.needsNoView {
 				job.CPU.NoteRepeating()
 			}
-			unserved = append(unserved, q.snapshots...)
-			defer m.maybeAudit(&q)
-			continue
+			if !q.useTable(summaries.tables()) {
+				unserved = append(unserved, q.snapshots...)
+				defer m.maybeAudit(&q)
+				continue
+			}
 		}
 		q.scanning, q.waited = scanning, waited
 		read := q.read
@@ -105,6 +107,8 @@ type query struct {
 	snapshots []scan.Snapshot // by shard number
 	set       *viewSet
 	view      *view // nil if there is none
+	// measures is set if that is a table view, as in state.Request.
+	measures []int
 	// coverage is that of the whole job, unless its window is short.
 	coverage policy.Coverage
 	// repeated says that the query has come before. summarized says that summaries answer this run, and needsNoView that they will the next.
@@ -166,7 +170,7 @@ func (q *query) awaitCompany(ctx context.Context) {
 func (q *query) bestReading(o outlook) (best *state.Reading) {
 	request := state.Request{Plan: q.job.Plan, Snapshots: q.snapshots, Changes: o.changes, Held: q.job.Held, Share: q.set.share}
 	if q.view != nil {
-		request.View = q.view.id
+		request.View, request.Measures = q.view.id, q.measures
 	}
 	for _, s := range slices.Backward(o.states) {
 		r := s.Read(request)
@@ -185,7 +189,7 @@ func (q query) readFlow(ctx context.Context) (result scan.Result, served bool, e
 	if q.set == nil {
 		return scan.Result{}, false, nil
 	}
-	q.view = nil
+	q.view, q.measures = nil, nil
 	o, _ := q.look()
 	if o.latest() == nil {
 		return scan.Result{}, false, nil
@@ -225,10 +229,13 @@ func (q *query) serve(ctx context.Context, r *state.Reading, mt *maintainer) (re
 	mt.backlog.Scanned += r.Backlog
 	mt.wakeIfDue()
 	q.set.mu.Unlock()
-	if q.view == nil {
+	switch {
+	case q.view == nil:
 		result.Stats.BlocksCached = 0 // Clients tell by that whether a query has a view.
 		m.counts.Add(tally.ServedFromFlow, 1)
-	} else {
+	case r.IsOfTable():
+		m.counts.Add(tally.ServedFromTable, 1)
+	default:
 		m.counts.Add(tally.Served, 1)
 	}
 	if r.Uses(tally.SliceRead) {
@@ -252,7 +259,7 @@ func (m *Manager) evaluate(ctx context.Context, job *scan.Job, r *state.Reading)
 		slot.Release()
 	}
 	shared := r.Shared()
-	result, err := m.cfg.Scanner.ScanParts(ctx, job, shared, r.Parts)
+	result, err := m.scanStored(ctx, job, slot, shared, r)
 	if err != nil || len(result.Failures) > 0 {
 		return result, err
 	}
@@ -277,6 +284,31 @@ func (m *Manager) evaluate(ctx context.Context, job *scan.Job, r *state.Reading)
 	}
 	result.Stats.BlocksCached += int64(len(portions)) + fragments
 	return result, nil
+}
+
+// scanStored returns the result over a reading's Parts, and over its panes if they are a table view's. The caller does not hold slot.
+func (m *Manager) scanStored(ctx context.Context, job *scan.Job, slot *sched.Slot, shared *engine.Shared, r *state.Reading) (scan.Result, error) {
+	if !r.IsOfTable() {
+		return m.cfg.Scanner.ScanParts(ctx, job, shared, r.Parts)
+	}
+	if err := slot.Acquire(ctx); err != nil {
+		return scan.Result{}, err
+	}
+	total := scan.Result{Partial: shared.NewPartial(job.Memory)}
+	panes, err := r.AddTables(slot.Polite(ctx), total.Partial)
+	slot.Release()
+	if err != nil {
+		return scan.Result{}, err
+	}
+	scanParts := m.cfg.Scanner.ScanParts
+	if m.limits.IsWorthCovering(scan.RowsOf(r.Parts)) {
+		scanParts = m.cfg.Scanner.ScanCovered
+	}
+	left, err := scanParts(ctx, job, shared, r.Parts)
+	if err == nil {
+		total.Stats.BlocksCached, err = panes, total.Absorb(ctx, job, left)
+	}
+	return total, err
 }
 
 // scanPortions adds them to sum, which is a partial of shared. The caller holds slot.

@@ -23,13 +23,20 @@ import (
 
 // A coverer finds out what summaries have of a job's rows, once somebody asks.
 type coverer struct {
-	cover    func() *scan.Cover
+	cover func() *scan.Cover
+	// tables returns nil unless table views serve the job. coverage is then theirs.
+	tables   func() *tableCover
 	coverage func() policy.Coverage
 }
 
 func (m *Manager) newCoverer(ctx context.Context, job *scan.Job, snapshots []scan.Snapshot) *coverer {
 	c := &coverer{cover: sync.OnceValue(func() *scan.Cover { return m.cfg.Scanner.Cover(ctx, job, snapshots) })}
+	need := sync.OnceValues(func() (*summary.Need, error) { return summary.NeedOf(job.Plan) })
+	c.tables = sync.OnceValue(func() *tableCover { return m.coverByTables(ctx, job, snapshots, need) })
 	c.coverage = sync.OnceValue(func() policy.Coverage {
+		if tables := c.tables(); tables != nil {
+			return tables.Coverage
+		}
 		coverage := policy.Coverage{Summarized: c.cover().Summarized, Left: c.cover().Left}
 		if coverage.Summarized > 0 {
 			coverage.Recent = recentRows(job.Plan.Now, snapshots)
@@ -70,13 +77,16 @@ func (m *Manager) admitLater(q query) {
 	})
 }
 
-// skipsBuild reports whether the query is to be answered from summaries while it has no view that is built. An alert's build is soon done.
+// skipsBuild reports whether the query is to be answered from summaries while it has no view that is built.
 func (q *query) skipsBuild(c *coverer) bool {
-	if q.set == nil || q.job.ForRule || q.job.CPU.Priority() == admit.Alert {
+	if q.set == nil {
 		return false
 	}
 	if o, maintained := q.look(); q.view != nil && maintained && !o.cold {
 		return false
+	}
+	if q.job.ForRule || q.job.CPU.Priority() == admit.Alert { // Its build is about as quick as reading stored summaries.
+		return c.tables() != nil
 	}
 	return c.coverage().Serves()
 }

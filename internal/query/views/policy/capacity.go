@@ -42,8 +42,8 @@ type Capacity struct {
 	queued time.Time
 }
 
-// isPanel reports whether no rule needs the view.
-func (v *View) isPanel() bool { return v.Length() != ShortWindow && !v.ForRule }
+// isPanel reports whether the view is of one query that no rule needs.
+func (v *View) isPanel() bool { return v.Length() != ShortWindow && !v.ForRule && !v.Table }
 
 func (c *Capacity) isLimited(now time.Time) bool { return now.Sub(c.needed) < limitLasts }
 

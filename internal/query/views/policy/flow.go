@@ -277,7 +277,7 @@ func (z *Limits) EdgesRead(p *Pace, took time.Duration, now time.Time) {
 func (z *Limits) Edges(views []*View, site Site, p *Pace, panes PaneFinder) (edges []Edge) {
 	var own []Edge
 	for i, v := range views {
-		if v.isAlert() || v.Cold || p.clock-v.Now < v.Stride/8 {
+		if v.isAlert() || v.Table || v.Cold || p.clock-v.Now < v.Stride/8 {
 			continue
 		}
 		start := grid.Later(v.Window.Min, v.Stride)

@@ -66,6 +66,9 @@ type Limits struct {
 	// TakeOverAfter is how long queries must come to a standby before it builds panels that they did not ask for.
 	TakeOverAfter time.Duration
 
+	// A set has table views from tableRows in RecentRows on.
+	tableRows int64
+
 	// A view is saved in a shard if its window reaches minSavedReach back, and has minSavedRows there.
 	minSavedReach, minSavedRows int64
 	series                      []Series // by reach
@@ -100,7 +103,7 @@ func Normal() *Limits {
 		},
 		minSliceRows: 1 << 18, maxSliceRows: 1 << 22, NarrowestSlice: value.Minute,
 		closeAfter: 40 * value.Second, resaveAfter: 6 * value.Hour, saveEvery: 15 * time.Second,
-		rushLasts: 5 * time.Second, auditRest: 200,
+		rushLasts: 5 * time.Second, auditRest: 200, tableRows: 1 << 23,
 	}
 }
 
@@ -123,7 +126,7 @@ func Hurried() *Limits {
 			{reach: math.MaxInt64, Resolution: 15 * value.Second, widest: 5 * value.Minute, mergeFrom: 30 * value.Second},
 		},
 		minSliceRows: 1 << 9, maxSliceRows: 1 << 16, NarrowestSlice: 5 * value.Second,
-		closeAfter: 2 * value.Second, resaveAfter: value.Minute, saveEvery: time.Second, auditRest: 10,
+		closeAfter: 2 * value.Second, resaveAfter: value.Minute, saveEvery: time.Second, auditRest: 10, tableRows: 1 << 13,
 	}
 }
 

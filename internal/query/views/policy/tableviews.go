@@ -1,0 +1,34 @@
+package policy
+
+import (
+	"math"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/value"
+	"github.com/lanternwatch/shardlog/internal/sql"
+)
+
+// A busy dataset's summaries leave each query millions of new rows in a thousand blocks, and have a table for each shard and minute. So its
+// sets keep the same tables as views. That costs about as much as the views of a hundred panels, and those panels then need none (journal/table-views.md).
+
+const (
+	// tableReach takes in a window of an hour.
+	tableReach = 62 * value.Minute
+	// TableCheckEvery is how often a set's queries have it look which tables it should keep.
+	TableCheckEvery = time.Second
+)
+
+// KeepsTables reports whether a set with so many RecentRows should have table views.
+func (z *Limits) KeepsTables(recent int64) bool { return recent >= z.tableRows }
+
+// TableCell is the width of their cells, and of their panes once those are rolled up.
+func (z *Limits) TableCell() int64 { return z.RollupWidths[0] }
+
+// TableWindow is what a table view covers at a time.
+func TableWindow(now int64) sql.Range { return sql.Range{Min: now - tableReach, Max: math.MaxInt64} }
+
+// MarkTable makes the view a table view. It is worth keeping whatever the load, and has summaries in place of slices.
+func (v *View) MarkTable() { v.Table, v.Summarized, v.Scan = true, true, LargeScan }
+
+// IsWorthCovering reports whether to look for summaries of so many rows that a table view leaves.
+func (z *Limits) IsWorthCovering(rows int64) bool { return rows > z.waitRows }
