@@ -30,6 +30,7 @@ type options struct {
 	Every   time.Duration `default:"10s" help:"The time in each block. It divides a minute."`
 	Blocks  int           `default:"2" help:"How many blocks make a piece of a minute."`
 	Minutes int           `default:"1" help:"How many to make, and then to merge into an hour."`
+	Varied  bool          `help:"Use a tenant of the varied load."`
 	Profile string        `help:"Where to write a CPU profile."`
 }
 
@@ -44,9 +45,17 @@ func spanOf(from time.Time, length time.Duration) sql.Range {
 	return sql.Range{Min: from.UnixNano(), Max: from.Add(length).UnixNano() - 1}
 }
 
+func (o *options) tenant() *workload.Tenant {
+	tenant := workload.History{Seed: o.Seed, Rate: o.Rate}.Tenant()
+	if o.Varied {
+		tenant.Vary()
+	}
+	return tenant
+}
+
 // blocks returns the one with each period's punctual events.
 func (o *options) blocks() ([]*block.Block, error) {
-	tenant := workload.History{Seed: o.Seed, Rate: o.Rate}.Tenant()
+	tenant := o.tenant()
 	blocks := make([]*block.Block, time.Duration(o.Minutes)*time.Minute/o.Every)
 	var g errgroup.Group
 	g.SetLimit(runtime.GOMAXPROCS(0))
@@ -164,7 +173,7 @@ func (o *options) run(ctx context.Context) error {
 		fmt.Printf("%-30s %6.1f ns a row\n", step, float64(m.took[step])/rows)
 	}
 	fmt.Printf("%.0f rows take %.1f bytes each. A minute takes %.2f, and the hour so far %.2f\n", rows, stored/rows, float64(len(minutes[0])*o.Minutes)/rows, float64(len(hour))/rows)
-	return describe(minutes[0])
+	return cmp.Or(describe(minutes[0]), describeServed(o.tenant(), set))
 }
 
 func describe(data []byte) error {

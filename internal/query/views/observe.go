@@ -24,7 +24,7 @@ func (set *viewSet) observe(q *query, shards []logtypes.Shard, at policy.Moment)
 	q.repeated = repeated
 	if v != nil {
 		v.NoteCoverage(q.coverage)
-		q.summarized, q.needsNoView = v.NeedsNone || v.Summarized && !v.Active && !q.job.WarmOnly, v.NeedsNone
+		q.summarized, q.needsNoView = v.NeedsNone || v.Summarized && !v.Active, v.NeedsNone
 		v.ForRule = v.ForRule || q.job.CPU.Priority() == admit.Alert
 	}
 	if !repeated {

@@ -39,7 +39,7 @@ func (m *Manager) Scan(ctx context.Context, job *scan.Job, snapshots []scan.Snap
 		if q.summarized && !q.needsNoView && !job.Hedge {
 			defer m.admitLater(*q)
 		}
-		q.summarized = q.summarized || !job.WarmOnly && q.skipsBuild(summaries)
+		q.summarized = q.summarized || q.skipsBuild(summaries)
 		keepsResults = keepsResults || q.needsNoView && q.repeated
 		if q.view == nil && !job.WarmOnly && !q.summarized {
 			q.awaitCompany(ctx)
