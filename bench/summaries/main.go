@@ -30,7 +30,7 @@ type options struct {
 	Every   time.Duration `default:"10s" help:"The time in each block. It divides a minute."`
 	Blocks  int           `default:"2" help:"How many blocks make a piece of a minute."`
 	Minutes int           `default:"1" help:"How many to make, and then to merge into an hour."`
-	Varied  bool          `help:"Use a tenant of the varied load."`
+	Varied  bool          `help:"Use a tenant of the varied load, without its OTLP batches."`
 	Profile string        `help:"Where to write a CPU profile."`
 }
 
@@ -68,7 +68,7 @@ func (o *options) blocks() ([]*block.Block, error) {
 					Rows: int(o.Rate*o.Every.Seconds()) / len(batches), Start: from.UnixMilli(), End: from.Add(o.Every).UnixMilli(),
 				}
 			}
-			lanes, err := filler.Compact(batches)
+			lanes, err := filler.Compact(slices.DeleteFunc(batches, func(b workload.Batch) bool { return b.OTLP() }))
 			if err == nil {
 				blocks[i] = slices.MaxFunc(lanes, func(a, b *block.Block) int { return cmp.Compare(a.Rows, b.Rows) })
 			}

@@ -137,13 +137,7 @@ func (t *tabulating) addRows(ctx context.Context, b Block, within sql.Range) err
 // addClasses takes States by the table's measures, of which none may be nil unless the table has given it up.
 func (t *tabulating) addClasses(ctx context.Context, c *Classes, within sql.Range) error {
 	table := t.table()
-	return t.note(t.tabulator.scan(ctx, c.Block, within, []*Table{table}, func(measure int, own agg.Aggregator) agg.Aggregator {
-		adder := agg.ClassAdder{Aggregator: own, Events: c.Events}
-		if measure >= 0 {
-			adder.States = c.States[measure]
-		}
-		return adder
-	}))
+	return t.note(t.tabulator.ScanClasses(ctx, c, within, table))
 }
 
 func (t *tabulating) addTabulated(from *Tabulated) error {

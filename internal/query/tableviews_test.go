@@ -48,7 +48,7 @@ func busyStage(t *testing.T, seed uint64, oddity int, change dataset.Change) *su
 func likelyQuery(rng *rand.Rand) string {
 	oneOf := func(options ...string) string { return options[rng.IntN(len(options))] }
 	return fmt.Sprintf("SELECT %s, %s FROM d WHERE %%s AND %s GROUP BY 1",
-		oneOf("service", "status >= 500", "date_bin('5 seconds', time, '1970-01-01')", "date_bin('1 minute', time, '1970-01-01')"),
+		oneOf("service", "status >= 500", "date_trunc('second', time)", "date_bin('5 seconds', time, '1970-01-01')", "date_bin('1 minute', time, '1970-01-01')"),
 		oneOf("count(*)", "sum(bytes), avg(v)", "min(bytes), max(v)", "approx_percentile(bytes, 0.9)", "count(DISTINCT status)", "count(*) FILTER (WHERE cached)"),
 		oneOf("true", "true", "service = 'cart'", "status = 200"))
 }
@@ -86,15 +86,10 @@ func TestTableViewsGiveThePlainAnswerWhateverHappens(t *testing.T) {
 func TestANewPanelOfABusyDatasetNeedsNoBuild(t *testing.T) {
 	t.Parallel()
 	s := busyStage(t, 1, 0, dataset.Change{})
-	s.untilTablesServe("SELECT count(*) FROM d")
-	s.surge() // Summaries have none of these, which are late for the views.
-	const panel = "SELECT status, sum(bytes), max(v) FROM d WHERE service = 'pay' GROUP BY 1"
-	s.eventually("the table views take the late rows in", func() bool {
-		s.answer("SELECT count(*) FROM d")
-		return s.count(tally.CaughtUp) > 0
-	})
+	const panel = "SELECT status, sum(bytes), max(v) FROM d WHERE service = '%s' GROUP BY 1"
+	s.untilTablesServe(fmt.Sprintf(panel, "cart"))
 	served := s.count(tally.ServedFromTable)
-	if a := s.answer(panel); s.count(tally.ServedFromTable) == served || a.Stats.RowsScanned > busyRows/4 {
+	if a := s.answer(fmt.Sprintf(panel, "pay")); s.count(tally.ServedFromTable) == served || a.Stats.RowsScanned > busyRows/4 {
 		t.Errorf("its first showing was not from a table view: %+v", a.Stats)
 	}
 }
@@ -112,6 +107,11 @@ func TestATableViewKeepsDeletedRowsBesideItsClasses(t *testing.T) {
 		s.untilTablesServe(extremes)
 	}
 	s.eventually("a pane is repaired", func() bool { return s.count(tally.PaneRepaired) > 0 })
+	s.untilTablesServe(sums)
+
+	// They are built again from summaries, whose removed rows they take over.
+	s.correct(s.layout.Home(s.id))
+	s.nodes[0].views.DropAll()
 	s.untilTablesServe(sums)
 }
 

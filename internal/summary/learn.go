@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"math"
+	"math/big"
 	"slices"
 
 	"github.com/lanternwatch/shardlog/internal/block"
@@ -23,10 +24,10 @@ const (
 
 	// The learned tables measure so many fields of numbers, of which the first get histograms too.
 	measuredFields, rankedFields = 3, 2
-	// So many further fields get a table beside the base: for all events, and for only those that have the field.
-	wholeSides, sparseSides = 2, 3
-	// learnedCost is the Cost that the learned tables may have. It leaves room for those that queries ask for.
-	learnedCost = 250
+	// Up to mostSides further fields are keys beside the base's, in so many tables.
+	mostSides, sideTables = 12, 2
+	// The learned tables may take learnedCost nanoseconds an event in summaries of busyEvents. So the size of the sample does not decide which there are.
+	learnedCost, busyEvents = 280, 1 << 22
 )
 
 // A sampler tries tables on a block.
@@ -221,38 +222,41 @@ func Learn(ctx context.Context, sample engine.Block, hurry bool) (Set, error) {
 		func(p profile) float64 { return p.share + oneIf(p.floats)/10 })
 	plain := measures(numbers, sql.AggSum, sql.AggMin, sql.AggMax)
 	set := Set{{Keys: base, Measures: plain}}
-	if len(numbers) > 0 {
-		set = append(set, Spec{Keys: base, Measures: measures(numbers[:min(len(numbers), rankedFields)], sql.AggApproxPercentile)})
+	// Percentiles are mostly of durations, which have fractions if anything does.
+	ranked := slices.DeleteFunc(slices.Clone(numbers), func(p profile) bool { return numbers[0].floats && !p.floats })
+	if len(ranked) > 0 {
+		set = append(set, Spec{Keys: base, Measures: measures(ranked[:min(len(ranked), rankedFields)], sql.AggApproxPercentile)})
 	}
 
-	// A top N is mostly of a field with many values.
-	sides := pick(wholeSides+sparseSides, func(p profile) bool {
-		return !p.numbers && p.values <= someValues && (p.isCommon() || p.values > fewValues/4)
-	},
-		func(p profile) float64 { return math.Sqrt(p.share) * math.Log(float64(p.values)) })
-	for _, p := range sides[:min(len(sides), wholeSides)] {
-		set = append(set, Spec{Keys: base.with(p.key()), Measures: measures(numbers, sql.AggSum)})
+	// A top N is mostly of a field with many values. Extremes are dear in a table with few events to a class, so they wait for a wish.
+	sides := pick(mostSides, func(p profile) bool {
+		return !p.numbers && p.values <= someValues && (p.isCommon() || p.share >= 0.05 && p.values > fewValues/4)
+	}, profile.worthAsSide)
+	for range sideTables {
+		if together := l.exclusive(sides, maxKeys-len(base)); len(together) > 0 {
+			for _, some := range [][]profile{together, together[:1]} { // The second is for when the first is too dear.
+				set = append(set, Spec{Keys: base.with(sql.Map(some, profile.key)...), Measures: measures(numbers, sql.AggSum)})
+			}
+			sides = slices.DeleteFunc(sides, func(p profile) bool { return slices.Contains(together, p) })
+		}
 	}
 
-	// People count users and their like, which repeat, and not ids. Sketches are large, so each key alone gets a small table too.
+	// People count users and their like, which repeat, and not ids. Sketches are large, so the base's keys get small tables, those with most values first.
 	repeats := func(p profile) bool {
 		return p.onlyTexts && p.share >= 0.3 && p.values > someValues && float64(p.values) < 0.7*p.share*float64(sample.Header.Rows)
 	}
 	if counted := measures(pick(1, repeats, func(p profile) float64 { return p.share }), sql.AggApproxCountDistinct); counted != nil {
-		for _, k := range base {
-			set = append(set, Spec{Keys: Keys{k}, Measures: counted})
+		byValues := slices.Clone(base)
+		slices.SortStableFunc(byValues, func(a, b engine.ClassKey) int { return cmp.Compare(l.classesOf(Keys{b}, ""), l.classesOf(Keys{a}, "")) })
+		for _, keys := range l.dependent(byValues) {
+			set = append(set, Spec{Keys: keys, Measures: counted})
 		}
 		if hurry {
 			set = append(set, Spec{Keys: base, Measures: counted})
 		}
 	}
-	// Extremes are dear in a table with few events to a class, so they wait for a wish.
-	for _, p := range sides[min(len(sides), wholeSides):] {
-		if !p.isCommon() {
-			set = append(set, Spec{Keys: base.with(p.key()), Only: p.name, Measures: measures(numbers, sql.AggSum)})
-		}
-	}
 
+	set = slices.CompactFunc(set, func(a, b Spec) bool { return a.covers(&b) && b.covers(&a) })
 	for i := range set {
 		set[i].Measures = slices.Clone(set[i].Measures)
 		set[i].tidy()
@@ -260,11 +264,61 @@ func Learn(ctx context.Context, sample engine.Block, hurry bool) (Set, error) {
 	l.measure(set)
 	var kept Set
 	for _, s := range set {
-		if more := append(kept, s); hurry || more.Cost() <= learnedCost {
+		if more := append(kept, s); !kept.Serves(Set{s}) && (hurry || more.costOver(busyEvents) <= learnedCost) {
 			kept = more
 		}
 	}
 	return kept, l.err
+}
+
+func (p profile) worthAsSide() float64 { return p.share * math.Log(float64(p.values)) }
+
+// exclusive returns the first of some fields and up to so many in all, of which no event has two, that are worth most. One table has those
+// for about the classes and the work of one common field.
+func (l *sampler) exclusive(fields []profile, most int) (best []profile) {
+	rows := sql.Map(fields, func(p profile) *big.Int { return l.rowsWith(p.name) })
+	var bestWorth float64
+	var extend func(chosen []profile, taken *big.Int, worth float64, from int)
+	extend = func(chosen []profile, taken *big.Int, worth float64, from int) {
+		if worth > bestWorth {
+			best, bestWorth = slices.Clone(chosen), worth
+		}
+		for i := from; i < len(fields) && len(chosen) < most && (i == 0 || len(chosen) > 0); i++ {
+			if new(big.Int).And(taken, rows[i]).Sign() == 0 {
+				extend(append(chosen, fields[i]), new(big.Int).Or(taken, rows[i]), worth+fields[i].worthAsSide(), i+1)
+			}
+		}
+	}
+	extend(nil, new(big.Int), 0, 0)
+	return best
+}
+
+// rowsWith has a bit for each of the sample's rows that has a field.
+func (l *sampler) rowsWith(field string) *big.Int {
+	rows := new(big.Int)
+	for i, end := l.sample.Header.Find(field); i < end && l.err == nil; i++ {
+		var c *block.Column
+		c, l.err = l.sample.Columns.Column(i)
+		for row := l.sample.Header.Rows - 1; row >= 0 && l.err == nil; row-- {
+			if _, has := c.Index(row); has {
+				rows.SetBit(rows, row, 1)
+			}
+		}
+	}
+	return rows
+}
+
+// dependent puts keys together of which one follows from the other, so that their table has no more classes than that of the first.
+func (l *sampler) dependent(keys []engine.ClassKey) (groups []Keys) {
+	for _, k := range keys {
+		at := slices.IndexFunc(groups, func(group Keys) bool { return l.classesOf(group.with(k), "") <= l.classesOf(group, "") })
+		if at < 0 {
+			groups = append(groups, Keys{k})
+		} else {
+			groups[at] = groups[at].with(k)
+		}
+	}
+	return groups
 }
 
 func oneIf(b bool) float64 {

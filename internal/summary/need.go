@@ -165,8 +165,14 @@ func (n *Need) Wish(window int64) Set {
 	return Set{s}
 }
 
-// HasCuts reports whether the need's Wish is good only for some constants.
-func (n *Need) HasCuts() bool { return n.Wish(0)[0].HasCuts() }
+// Thresholds returns a wish for just the need's cuts, or nil. Other queries are likely to use those beside other fields.
+func (n *Need) Thresholds() Set {
+	keys := slices.DeleteFunc(slices.Clone(n.Wish(0)[0].Keys), func(k engine.ClassKey) bool { return k.Detail != engine.Ranges })
+	if len(keys) == 0 {
+		return nil
+	}
+	return Set{{Keys: keys}}
+}
 
 // FromKeys stands in a Match for an aggregate that needs no measure.
 const FromKeys = -1

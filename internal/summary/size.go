@@ -17,6 +17,8 @@ const (
 	mostClasses, mostMeasureBytes = 1 << 20, 96 << 20
 	// A table gets finer cells than any query has asked for while that takes spareBytes an event.
 	spareBytes = 0.04
+	// A summary of a minute or less leaves out a table of over briefBytes an event. Writing and merging that would cost more than reading the events again for their hour.
+	briefBytes = 0.6
 	// A table has up to mostCells. In a day it may have cells of finestOfDay, if its classes then have finerClassEvents on average.
 	mostCells, finestOfDay, finerClassEvents = 60, 5 * value.Minute, 32
 )
@@ -87,7 +89,8 @@ func (s *Spec) widthIn(times sql.Range, events, least int64, hurry bool) int64 {
 			return width
 		}
 	}
-	if !hurry && s.size.classesOf(float64(events)) > 2*float64(mostClassesOf(events)) {
+	isLarge := length <= value.Minute && s.bytesOf(float64(events)) > briefBytes*float64(events)
+	if !hurry && (isLarge || s.size.classesOf(float64(events)) > 2*float64(mostClassesOf(events))) {
 		return 0
 	}
 	return length
@@ -95,16 +98,19 @@ func (s *Spec) widthIn(times sql.Range, events, least int64, hurry bool) int64 {
 
 // Cost guesses the nanoseconds for each event that making the tables takes, with the writing and merging of their summaries.
 // It is infinite if one has too many classes to be worth making. bench/summaries sets the guess beside a measurement.
-func (set Set) Cost() float64 {
+func (set Set) Cost() float64 { return set.costOver(0) }
+
+// costOver is Cost for summaries of so many events, or of each table's sample if that has more.
+func (set Set) costOver(events int64) float64 {
 	const perField, perTable, perKey, perByte = 3, 2, 0.5, 45
 	perMeasure := map[sql.AggFunc]float64{sql.AggApproxPercentile: 12, sql.AggApproxCountDistinct: 10}
 	total := perField * float64(len(set.Fields()))
 	for _, s := range set {
 		share, bytes := 1.0, 0.0
-		if z := s.size; z.classes > mostClassesOf(z.events) {
+		if z, over := s.size, max(events, s.size.events); z.classesOf(float64(over)) > float64(mostClassesOf(over)) {
 			return math.Inf(1)
 		} else if z.events > 0 {
-			share, bytes = float64(z.taken)/float64(z.events), float64(z.bytes)/float64(z.events)
+			share, bytes = float64(z.taken)/float64(z.events), s.bytesOf(float64(over))/float64(over)
 		}
 		cost := perTable + perKey*float64(len(s.Keys))
 		for _, m := range s.Measures {

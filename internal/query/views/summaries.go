@@ -152,30 +152,38 @@ func (m *Manager) isShared(id shard.DatasetID, table summary.Set, plan *sql.Plan
 	return next.shared
 }
 
-// wish tells compactors of the table that would answer a query, whether or not they have it.
+// wish tells compactors of the table that would answer a query, whether or not they have it. An alert has no use for
+// a table, but a threshold that it shares with another query says what panels will ask for.
 func (m *Manager) wish(job *scan.Job, snapshots []scan.Snapshot, repeated bool) {
 	if job.Hedge || !slices.ContainsFunc(snapshots, func(s scan.Snapshot) bool { return len(s.SummarySets) > 0 }) {
 		return
 	}
 	need, err := summary.NeedOf(job.Plan)
-	isLong := m.limits.IsLong(job.Plan)
-	if err != nil || !isLong && !need.HasCuts() {
+	if err != nil {
 		return
 	}
-	w := policy.Wish{Plan: job.Plan, HasThreshold: need.HasCuts(), Repeated: repeated, Shared: m.isShared(job.Dataset, need.Wish(0), job.Plan)}
-	if isLong {
-		w.Recent = recentRows(job.Plan.Now, snapshots)
+	thresholds := need.Thresholds()
+	if thresholds != nil && m.isShared(job.Dataset, thresholds, job.Plan) {
+		m.wishFor(job.Dataset, snapshots, thresholds)
 	}
-	if !m.limits.Wishes(w) {
+	if !m.limits.IsLong(job.Plan) {
 		return
 	}
-	past := grid.Past(job.Plan.Range, job.Plan.Now)
-	table := need.Wish(past.Max - past.Min)
+	w := policy.Wish{
+		Plan: job.Plan, HasThreshold: thresholds != nil, Repeated: repeated,
+		Shared: m.isShared(job.Dataset, need.Wish(0), job.Plan), Recent: recentRows(job.Plan.Now, snapshots),
+	}
+	if past := grid.Past(job.Plan.Range, job.Plan.Now); policy.Wishes(w) {
+		m.wishFor(job.Dataset, snapshots, need.Wish(past.Max-past.Min))
+	}
+}
+
+func (m *Manager) wishFor(id shard.DatasetID, snapshots []scan.Snapshot, table summary.Set) {
 	spec, now := table.Encode(), logtypes.TimeOf(m.cfg.Now())
 	for i := range snapshots {
 		if snapshots[i].NeedsWish(spec, now) {
-			record := &shard.WishTable{Dataset: job.Dataset, Wish: shard.Wish{Spec: spec, Fields: table.Fields()}}
-			m.write(note{job.Dataset, snapshots[i].Shard, spec}, record)
+			record := &shard.WishTable{Dataset: id, Wish: shard.Wish{Spec: spec, Fields: table.Fields()}}
+			m.write(note{id, snapshots[i].Shard, spec}, record)
 		}
 	}
 }

@@ -58,12 +58,9 @@ type Wish struct {
 	Recent int64
 }
 
-// Wishes reports whether a query should wish for its table. That is filled in for all history, and then costs something for each new event.
-// In a busy dataset one panel of minutes is better off with its view. An alert has no use for a table, but its threshold says what panels will ask for.
-func (z *Limits) Wishes(w Wish) bool {
-	if !z.IsLong(w.Plan) {
-		return w.HasThreshold && w.Shared
-	}
+// Wishes reports whether a query whose window IsLong should wish for its table. That is filled in for all history, and then costs something
+// for each new event. In a busy dataset one panel of minutes is better off with its view.
+func Wishes(w Wish) bool {
 	isCheap := w.Recent < busyRows || LengthOf(w.Plan.Range, w.Plan.Now) == LongWindow
 	return w.Shared || isCheap && (w.Repeated || !w.HasThreshold)
 }
