@@ -43,14 +43,18 @@ func (e *execution) explainSummaries(ctx context.Context) ([]string, error) {
 	}
 	job := &scan.Job{Dataset: e.req.Dataset, Plan: e.plan, CPU: e.cpu, Memory: e.memory, ReadTimeout: e.req.ReadTimeout, NoResultCache: e.req.NoResultCache}
 	cover := e.node.scanner.Cover(ctx, job, reply.Listed)
-	switch {
-	case cover.WhyNot != nil:
+	if cover.WhyNot != nil {
 		return notUsed(cover.WhyNot), nil
-	case cover.Tables() == "":
-		return notUsed(fmt.Sprintf("none of these times has a table of %s, with cells that fit the query's window and buckets", need.Wish(0))), nil
 	}
-	return []string{
+	lines := []string{
 		fmt.Sprintf("Summaries: used for about %d events, from tables of %s", cover.Summarized, cover.Tables()),
 		fmt.Sprintf("Left to scan: about %d events that are new or late, or lie at the window's ends", cover.Left),
-	}, nil
+	}
+	if cover.Tables() == "" {
+		lines = notUsed(fmt.Sprintf("none of these times has a table of %s, with cells that fit the query's window and buckets", need.Wish(0)))
+	}
+	if e.node.views.KeepsTableFor(e.req.Dataset, reply.Listed, need) {
+		lines = append(lines, "Table views: the last hour is read from one instead, up to the newest seconds, while the dataset is this busy and has queries")
+	}
+	return lines, nil
 }

@@ -3,6 +3,7 @@ package query
 import (
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
@@ -91,6 +92,11 @@ func TestANewPanelOfABusyDatasetNeedsNoBuild(t *testing.T) {
 	served := s.count(tally.ServedFromTable)
 	if a := s.answer(fmt.Sprintf(panel, "pay")); s.count(tally.ServedFromTable) == served || a.Stats.RowsScanned > busyRows/4 {
 		t.Errorf("its first showing was not from a table view: %+v", a.Stats)
+	}
+	a, err := s.try(Request{SQL: "EXPLAIN " + fmt.Sprintf(panel, "pay")})
+	s.must(err)
+	if got := fmt.Sprint(a.Rows); !strings.Contains(got, "Table views:") {
+		t.Errorf("EXPLAIN gave %s", got)
 	}
 }
 

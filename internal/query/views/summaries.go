@@ -70,7 +70,7 @@ func (m *Manager) admitLater(q query) {
 		at := m.moment()
 		m.withSet(q.set.setKey, shards, func(set *viewSet) {
 			v := set.find(q.job.Plan)
-			if set == q.set && v != nil && !v.Active && !v.NeedsNone && !v.standby && set.admits(v, &q, together, at) {
+			if set == q.set && v != nil && !v.Active && !v.NeedsNone && !v.standby && !set.buildsTableFor(q.job.Plan) && set.admits(v, &q, together, at) {
 				set.maintain(v, &q, at.Now)
 			}
 		})

@@ -11,6 +11,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/query/views/grid"
 	"github.com/lanternwatch/shardlog/internal/query/views/policy"
 	"github.com/lanternwatch/shardlog/internal/query/views/state"
+	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/sql"
 	"github.com/lanternwatch/shardlog/internal/summary"
 )
@@ -23,20 +24,9 @@ func (set *viewSet) keepTables(q *query, at policy.Moment) {
 	if !q.repeated && set.maintainer == nil || at.Now.Sub(set.tablesChecked) < policy.TableCheckEvery {
 		return
 	}
-	m := set.manager
 	set.tablesChecked = at.Now
 	set.tables = slices.DeleteFunc(set.tables, func(v *view) bool { return !v.Active })
-	// Each shard has sets of its own, but they are learned from like rows and the same wishes.
-	from, now := slices.IndexFunc(q.snapshots, func(s scan.Snapshot) bool { return len(s.SummarySets) > 0 }), m.cfg.Now().UnixNano()
-	if from < 0 || !m.limits.KeepsTables(recentRows(now, q.snapshots)) {
-		return
-	}
-	for _, spec := range m.cfg.Scanner.TablesOf(&q.snapshots[from]).Distinct() {
-		plan, err := spec.Plan(m.limits.TableCell())
-		if err != nil {
-			continue
-		}
-		plan.Now, plan.Range = now, policy.TableWindow(now)
+	for _, plan := range set.manager.tablePlans(q.snapshots) {
 		v, _ := set.remember(plan, at)
 		if v == nil || !set.setPlan(v, plan) {
 			continue
@@ -47,6 +37,22 @@ func (set *viewSet) keepTables(q *query, at policy.Moment) {
 			set.tables = append(set.tables, v)
 		}
 	}
+}
+
+// tablePlans returns those of the table views that a group of shards should have now.
+func (m *Manager) tablePlans(snapshots []scan.Snapshot) (plans []*sql.Plan) {
+	// Each shard has sets of its own, but they are learned from like rows and the same wishes.
+	from, now := slices.IndexFunc(snapshots, func(s scan.Snapshot) bool { return len(s.SummarySets) > 0 }), m.cfg.Now().UnixNano()
+	if from < 0 || !m.limits.KeepsTables(recentRows(now, snapshots)) {
+		return nil
+	}
+	for _, spec := range m.cfg.Scanner.TablesOf(&snapshots[from]).Distinct() {
+		if plan, err := spec.Plan(m.limits.TableCell()); err == nil && len(plans) < policy.MaxTableViews {
+			plan.Now, plan.Range = now, policy.TableWindow(now)
+			plans = append(plans, plan)
+		}
+	}
+	return plans
 }
 
 // A tableUse is a table view that answers a plan.
@@ -79,6 +85,32 @@ func (set *viewSet) tableFor(need func() (*summary.Need, error)) (best tableUse,
 		}
 	}
 	return best, current
+}
+
+// buildsTableFor reports whether a table view that answers a plan is being built, and may soon make the plan's own view needless. It needs the set's lock.
+func (set *viewSet) buildsTableFor(plan *sql.Plan) bool {
+	need, err := summary.NeedOf(plan)
+	return err == nil && slices.ContainsFunc(set.tables, func(v *view) bool {
+		if !v.Active || !v.Cold {
+			return false
+		}
+		match, _ := need.MatchPlan(v.plan)
+		return match != nil
+	})
+}
+
+// KeepsTableFor reports whether the nodes that serve some shards keep a table view for a need, while their queries keep coming.
+func (m *Manager) KeepsTableFor(id shard.DatasetID, snapshots []scan.Snapshot, need *summary.Need) bool {
+	groups := map[logtypes.Shard][]scan.Snapshot{}
+	for _, s := range snapshots {
+		groups[m.Anchor(id, s.Shard)] = append(groups[m.Anchor(id, s.Shard)], s)
+	}
+	for _, group := range groups {
+		if !slices.ContainsFunc(m.tablePlans(group), func(plan *sql.Plan) bool { match, _ := need.MatchPlan(plan); return match != nil }) {
+			return false
+		}
+	}
+	return len(groups) > 0
 }
 
 // coverByTables returns nil unless table views serve the job in all of its groups that have any block.

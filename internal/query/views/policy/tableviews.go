@@ -14,6 +14,8 @@ import (
 const (
 	// tableReach takes in a window of an hour.
 	tableReach = 62 * value.Minute
+	// MaxTableViews bounds a set's. Those of the learned tables come first.
+	MaxTableViews = 16
 	// TableCheckEvery is how often a set's queries have it look which tables it should keep.
 	TableCheckEvery = time.Second
 )
