@@ -45,6 +45,9 @@ type Advisor interface {
 	Advise(logtypes.Shard) (ending uint16)
 }
 
+// AnyShard is for Advise, if an object is too small to be worth a call of its own to the host that will read it.
+const AnyShard = logtypes.Control
+
 // Locator is a Store that is cheaper to read on some hosts than on others.
 type Locator interface {
 	// HostsOf returns the hosts that should have a copy of an object. It is only advice.

@@ -189,6 +189,24 @@ func (c *Client) NewBlock(ctx context.Context, id shard.DatasetID, s logtypes.Sh
 
 // NewBlob names an upload whose record should be appended within about lead.
 func (c *Client) NewBlob(ctx context.Context, s logtypes.Shard, lead time.Duration) (shard.BlobID, error) {
+	return c.newBlob(ctx, s, s, lead)
+}
+
+// tinyBlockBytes cost less to read from another host, once, than to put in calls and fsyncs of their own.
+const tinyBlockBytes = 16 << 10
+
+// newFreshBlock is NewBlock for one of so many bytes that is about to be put. The small ones of a moment go to the same nodes.
+func (c *Client) newFreshBlock(ctx context.Context, id shard.DatasetID, s logtypes.Shard, bytes int) (shard.BlobID, error) {
+	readFor := s
+	if bytes < tinyBlockBytes {
+		readFor = blob.AnyShard
+	}
+	b, err := c.newBlob(ctx, s, readFor, 0)
+	return b.OwnedBy(shard.OwnerOf(id)), err
+}
+
+// newBlob places the blob near the readers of the shard readFor.
+func (c *Client) newBlob(ctx context.Context, s, readFor logtypes.Shard, lead time.Duration) (shard.BlobID, error) {
 	// An orphan named by a clock that is hours ahead could not be collected for
 	// hours, so first learn the time from a record that changes nothing.
 	if _, fromLog := c.estimateTime(); !fromLog {
@@ -206,7 +224,7 @@ func (c *Client) NewBlob(ctx context.Context, s logtypes.Shard, lead time.Durati
 	binary.BigEndian.PutUint32(b.Unique[6:], c.serial.Add(1))
 	if store, ok := c.Blobs.(blob.Advisor); ok {
 		end := b.Unique[len(b.Unique)-2:]
-		binary.BigEndian.PutUint16(end, uint16(end[0])>>4<<12|store.Advise(s))
+		binary.BigEndian.PutUint16(end, uint16(end[0])>>4<<12|store.Advise(readFor))
 	}
 	return b.OwnedBy(0), nil
 }

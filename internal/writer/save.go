@@ -99,7 +99,7 @@ func (c *Client) Save(ctx context.Context, id shard.DatasetID, to logtypes.Shard
 		if conflicts, err := c.lookForBatches(ctx, id, to, &b, &record); err != nil || conflicts != nil {
 			return Saved{Conflicts: conflicts}, err
 		}
-		record.Block.Blob, err = c.NewBlock(ctx, id, to, 0)
+		record.Block.Blob, err = c.newFreshBlock(ctx, id, to, len(b.Bytes))
 		if err != nil {
 			return Saved{}, err
 		}

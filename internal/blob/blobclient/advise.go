@@ -29,7 +29,7 @@ var _ blob.Advisor = (*Client)(nil)
 func (c *Client) Advise(s logtypes.Shard) uint16 {
 	v := c.view.Load()
 	var groups []placement.Group
-	if c.cfg.ReadOn != nil {
+	if c.cfg.ReadOn != nil && s != blob.AnyShard {
 		groups = v.cheapest()[c.cfg.ReadOn(s)]
 	}
 	if len(groups) == 0 && c.cfg.WriteNearby {

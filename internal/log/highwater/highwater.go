@@ -107,9 +107,10 @@ func read(dir disk.Dir) (file stored, err error) {
 func (h *Log) Histories() map[logtypes.Shard]uint64 {
 	histories := map[logtypes.Shard]uint64{}
 	for slot := range h.seen {
-		histories[logtypes.Shard(slot)-1] = h.seen[slot].Load()
+		if history := h.seen[slot].Load(); history != 0 {
+			histories[logtypes.Shard(slot)-1] = history
+		}
 	}
-	maps.DeleteFunc(histories, func(_ logtypes.Shard, history uint64) bool { return history == 0 })
 	return histories
 }
 
