@@ -3,6 +3,7 @@ package cluster
 import (
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -49,6 +50,17 @@ func TestValidate(t *testing.T) {
 		if err := f.Validate(); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)
 		}
+	}
+}
+
+func TestLogNodesHaveRoomForKeysBesideHundredsOfQueryNodes(t *testing.T) {
+	const machine = 128 << 30
+	var f File
+	for role, count := range map[Role]int{Log: 16, Query: 320} {
+		f.Nodes = append(f.Nodes, slices.Repeat([]Node{{Member: Member{Role: role, HTTP: "127.0.0.1:1"}}}, count)...)
+	}
+	if share := f.MemoryShare(f.Nodes[slices.IndexFunc(f.Nodes, func(n Node) bool { return n.Role == Log })], machine); share < 2<<30 {
+		t.Errorf("a log node gets %d MiB", share>>20)
 	}
 }
 

@@ -144,7 +144,7 @@ func (f *File) MemoryShare(self Node, machineBytes int64) int64 {
 	}
 	if self.Role == Log && nodes >= crowdedNodes {
 		// The keys that log nodes remember grow with the load, however many query nodes share that.
-		share = max(share, usable/3/max(counts[Log], 1))
+		share = max(share, usable/2/max(counts[Log], 1))
 	}
 	return max(share, minMemory)
 }

@@ -56,10 +56,8 @@ func (n *Node) saveBlock(to logtypes.Shard, g *group) (writer.Saved, error) {
 	if g.wasReady {
 		n.overload.noteBuilt(time.Since(g.due))
 	}
+	defer g.leaveConvoy()
 	ctx := context.Background()
-	if g.convoy != nil {
-		ctx = blob.LeaveBy(ctx, g.convoy.leaveBy(time.Now()))
-	}
 	if g.hold == untilTick {
 		ctx = log.InBurst(ctx)
 	}
@@ -72,7 +70,7 @@ func (n *Node) saveBlock(to logtypes.Shard, g *group) (writer.Saved, error) {
 	defer cancel()
 	block := *b
 	block.HasRoom = !slices.ContainsFunc(g.batches, func(b *batch) bool { return !b.hasRoom })
-	block.BeforePut = g.checkWanted
+	block.BeforePut = g.beforePut
 	block.BeforeAppend = func(ctx context.Context) error { return n.awaitPredecessors(ctx, to, g) }
 	saved, err := n.datasets.Save(ctx, id, to, block)
 	if writer.IsRefusal(err) || apierr.Is(err, apierr.OffsetMismatch) {
@@ -95,12 +93,21 @@ func (n *Node) saveBlock(to logtypes.Shard, g *group) (writer.Saved, error) {
 	return saved, nil
 }
 
-// checkWanted drops a group whose senders have all hung up.
-func (g *group) checkWanted() error {
+// beforePut drops a group whose senders have all hung up. Any other joins its convoy only
+// now, since a block that brings new fields has had to ask the log, and the convoy waits for that too.
+func (g *group) beforePut(ctx context.Context) (context.Context, error) {
 	if areAbandoned(g.batches) {
-		return errNoProcessor
+		return ctx, errNoProcessor
 	}
-	return nil
+	return blob.LeaveBy(ctx, g.leaveConvoy()), nil
+}
+
+// leaveConvoy returns how long the group's block may wait for the others. That is zero after the first call.
+func (g *group) leaveConvoy() (leaveBy time.Time) {
+	if g.convoy != nil {
+		leaveBy, g.convoy = g.convoy.leaveBy(time.Now()), nil
+	}
+	return leaveBy
 }
 
 func (n *Node) saveTimeout(b *writer.Block) time.Duration {

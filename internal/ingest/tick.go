@@ -29,15 +29,15 @@ const (
 	smallPatience = 3 * time.Millisecond
 )
 
-// convoy is blocks that are sent together, once the last of them is built.
+// convoy is blocks that are sent together, once the last of them is ready.
 type convoy struct {
-	unbuilt  atomic.Int32
+	unready  atomic.Int32
 	patience time.Duration
 }
 
 // depart closes the groups, so that their blocks are built.
 func (c *convoy) depart(groups []*group, due time.Time) {
-	c.unbuilt.Store(int32(len(groups)))
+	c.unready.Store(int32(len(groups)))
 	for _, g := range groups {
 		g.convoy = c
 		g.close(due)
@@ -46,7 +46,7 @@ func (c *convoy) depart(groups []*group, due time.Time) {
 
 // leaveBy is called once for each of its blocks, and says how long that may wait for the others.
 func (c *convoy) leaveBy(now time.Time) time.Time {
-	if c.unbuilt.Add(-1) > 0 {
+	if c.unready.Add(-1) > 0 {
 		return now.Add(c.patience)
 	}
 	return now

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -13,7 +14,11 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
 	"github.com/lanternwatch/shardlog/internal/blob"
+	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
+	"github.com/lanternwatch/shardlog/internal/clock/clocktest"
+	"github.com/lanternwatch/shardlog/internal/idempotency"
 	"github.com/lanternwatch/shardlog/internal/log"
+	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/place"
 	"github.com/lanternwatch/shardlog/internal/rpc"
 	"github.com/lanternwatch/shardlog/internal/rpc/rpctest"
@@ -218,6 +223,94 @@ func TestASenderThatGoesRoundManyDatasetsIsHardlyHeldOnACrowdedNode(t *testing.T
 		}
 		if rate := float64(sent) / length.Seconds(); rate < 90 {
 			t.Errorf("it sent %.0f batches a second", rate)
+		}
+	})
+}
+
+// slowLog takes a while over each question, and notes when it was asked.
+type slowLog struct {
+	log.Log
+	mu    sync.Mutex
+	asked map[time.Time]int
+}
+
+func (l *slowLog) Inspect(ctx context.Context, s logtypes.Shard, question []byte) ([]byte, logtypes.Position, error) {
+	l.mu.Lock()
+	l.asked[time.Now()]++
+	l.mu.Unlock()
+	time.Sleep(saveTakes)
+	return l.Log.Inspect(ctx, s, question)
+}
+
+// advisedStore notes when puts may leave, and for which shards advice is asked.
+type advisedStore struct {
+	blob.Store
+	mu      sync.Mutex
+	leaveBy []time.Duration
+	advised map[logtypes.Shard]bool
+}
+
+func (s *advisedStore) Put(ctx context.Context, name string, data []byte) error {
+	s.mu.Lock()
+	s.leaveBy = append(s.leaveBy, time.Until(blob.Leaves(ctx)))
+	s.mu.Unlock()
+	time.Sleep(saveTakes)
+	return s.Store.Put(ctx, name, data)
+}
+
+func (s *advisedStore) Advise(shard logtypes.Shard) uint16 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.advised[shard] = true
+	return 0
+}
+
+func TestATicksTinyBlocksShareOneCallThoughSomeBringNewFields(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		const tenants = 12
+		c := newCluster(t)
+		store := &advisedStore{Store: c.blobs, advised: map[logtypes.Shard]bool{}}
+		nodes := c.fleet(1, func(cfg *Config) { cfg.Blobs, cfg.Log = store, &slowLog{Log: cfg.Log, asked: map[time.Time]int{}} })
+		c.sendOnTimers(nodes, tenants, 50*time.Millisecond, 2*time.Second)
+		time.Sleep(defaultTick - sinceTick(time.Now(), defaultTick) + defaultTick*4/5)
+		store.leaveBy = nil
+		var senders sync.WaitGroup
+		for i := range tenants {
+			senders.Go(func() {
+				_, err := nodes[0].Ingest(t.Context(), Tenant{ID: shard.TenantID(1 + i)}, request("last", []string{`{"id":"a"}`, `{"new":1}`}[i%2]))
+				if err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		senders.Wait()
+		if first := slices.IndexFunc(store.leaveBy, func(d time.Duration) bool { return d <= 0 }); first < tenants/2 {
+			t.Errorf("the puts might wait for %v", store.leaveBy)
+		}
+		if len(store.advised) != 1 || !store.advised[blob.AnyShard] {
+			t.Errorf("they were placed for the shards %v", store.advised)
+		}
+	})
+}
+
+func TestManyShardsHeartbeatsAreSpreadOverTheirPeriod(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		const shards = 4 * shardsPerPart
+		layout := shard.Layout{Shards: shards}
+		logs := &slowLog{Log: logtest.New(func(s logtypes.Shard) log.Machine { return shard.NewMachine(layout, s) }), asked: map[time.Time]int{}}
+		n := New(Config{Log: logs, Blobs: blobtest.NewStore(), Shards: shards, Clock: clocktest.Run(t, 0)}, slog.New(slog.DiscardHandler), nil)
+		ctx, cancel := context.WithTimeout(t.Context(), idempotency.TickFor(time.Hour)*6/5)
+		defer cancel()
+		n.sendHeartbeats(ctx)
+		all := 0
+		for at, questions := range logs.asked {
+			all += questions
+			if questions > 2*shardsPerPart {
+				t.Errorf("%d questions were asked at %v", questions, at)
+			}
+		}
+		if all != 2*shards {
+			t.Errorf("%d questions were asked", all)
 		}
 	})
 }

@@ -77,7 +77,7 @@ func (n *node) beIngest() error {
 		Name: n.self.Name, Members: ingestMembers.founders(n.file), Cordoned: n.gathersNothing(), ClusterVersion: n.view.ClusterVersion,
 		Log: n.log, Blobs: blobs, Shards: n.file.Shards, Limits: limits, KeyWindow: time.Duration(n.file.KeyWindow),
 		MemoryBytes: n.memory, MaxBatchBytes: batchBytes, Ceiling: n.ceiling,
-		MaxBatches: httpserver.IngestConnections(n.memory) / 2, Processors: coresForWork(), Now: n.clock.Estimate, Clock: n.clock,
+		MaxBatches: httpserver.IngestConnections(n.memory) * 2 / 3, Processors: coresForWork(), Now: n.clock.Estimate, Clock: n.clock,
 	}
 	if n.file.Hurry {
 		cfg.Search = dataset.HurriedSearch

@@ -162,10 +162,8 @@ func (c *Client) admitFields(ctx context.Context, id shard.DatasetID, to logtype
 	if err := c.admitBesideOthers(ctx, id.Tenant, adding); err != nil {
 		return nil, err
 	}
-	if adding.fieldBytes > 0 {
-		if err := shard.Capacity(ctx, c.Log, to, id.Tenant, shard.StockFields).CheckNode(adding.fieldBytes); err != nil {
-			return nil, err
-		}
+	if err := c.admitFieldBytes(ctx, id.Tenant, to, adding.fieldBytes); err != nil {
+		return nil, err
 	}
 	err = adding.naming(c.admit(ctx, id.Tenant, adding), nil)
 	if adding.creates && err != nil && !IsRefusal(err) {

@@ -15,7 +15,7 @@ import (
 // These checks hold all tenants together to what the nodes have room for: see shard.AskCapacity.
 
 const (
-	// keysPerLook is how many keys a node saves for each time that it asks for room, while there is plenty.
+	// keysPerLook is how many keys a node saves for each time that it asks for room, while there is plenty. Names of fields count as keys of their size.
 	keysPerLook = 256
 	// watchKeysFor is how long it asks every time, once it has found a log node nearly full.
 	watchKeysFor = time.Minute
@@ -45,14 +45,23 @@ func IsRefusal(err error) bool {
 
 // admitKeys returns a shard.ErrNoCapacity unless the shard's log node has room for a block's keys.
 func (c *Client) admitKeys(ctx context.Context, tenant shard.TenantID, to logtypes.Shard, keys int64) error {
-	if c.Limits == nil || keys == 0 || !c.keyWatch.looks(keys) {
+	return c.admitStock(ctx, tenant, to, shard.StockKeys, &c.keyWatch, keys*shard.KeyBytes)
+}
+
+// admitFieldBytes is admitKeys for the names of new fields.
+func (c *Client) admitFieldBytes(ctx context.Context, tenant shard.TenantID, to logtypes.Shard, bytes int64) error {
+	return c.admitStock(ctx, tenant, to, shard.StockFields, &c.fieldWatch, bytes)
+}
+
+func (c *Client) admitStock(ctx context.Context, tenant shard.TenantID, to logtypes.Shard, of shard.Stock, watch *keyWatch, bytes int64) error {
+	if c.Limits == nil || bytes == 0 || !watch.looks((bytes+shard.KeyBytes-1)/shard.KeyBytes) {
 		return nil
 	}
-	capacity := shard.Capacity(ctx, c.Log, to, tenant, shard.StockKeys)
+	capacity := shard.Capacity(ctx, c.Log, to, tenant, of)
 	if capacity.NodeIsNearlyFull() {
-		c.keyWatch.noteNearlyFull()
+		watch.noteNearlyFull()
 	}
-	return capacity.CheckNode(keys * shard.KeyBytes)
+	return capacity.CheckNode(bytes)
 }
 
 // Crowding returns that of a shard's log node, for a call that is about to be made. Without an answer there counts as being room.

@@ -62,12 +62,13 @@ type Config struct {
 type Client struct {
 	Config
 	// epoch is the last shard.Epoch that a batch has named and a shard has confirmed.
-	epoch     atomic.Uint64
-	started   time.Time
-	lastStamp atomic.Pointer[seenStamp]
-	keyWatch  keyWatch
-	callWatch keyWatch
-	filters   filterCache
+	epoch      atomic.Uint64
+	started    time.Time
+	lastStamp  atomic.Pointer[seenStamp]
+	keyWatch   keyWatch
+	fieldWatch keyWatch
+	callWatch  keyWatch
+	filters    filterCache
 	// serial numbers the blobs that this client names, from a random start.
 	serial atomic.Uint32
 

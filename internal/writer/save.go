@@ -41,8 +41,9 @@ type Block struct {
 	Arrivals []int64
 	// HasRoom is set if ReserveRoom has admitted all of its batches.
 	HasRoom bool
-	// BeforePut, if set, is called when the block is about to be stored. Save returns its error, and has saved nothing then.
-	BeforePut func() error
+	// BeforePut, if set, is called when the block is about to be stored. It returns the put's context.
+	// Save returns its error, and has saved nothing then.
+	BeforePut func(context.Context) (context.Context, error)
 	// BeforeAppend, if set, is called once the block is stored. Save returns its error, and appends no record then.
 	BeforeAppend func(context.Context) error
 
@@ -104,13 +105,15 @@ func (c *Client) Save(ctx context.Context, id shard.DatasetID, to logtypes.Shard
 			return Saved{}, err
 		}
 		record.ListVersion = c.ListVersion()
+		putting := ctx
 		if b.BeforePut != nil {
-			if err := b.BeforePut(); err != nil {
+			putting, err = b.BeforePut(ctx)
+			if err != nil {
 				return Saved{}, err
 			}
 		}
 		if !b.isRepeat { // whose record can only fetch its first verdict
-			if err := c.Blobs.Put(ctx, record.Block.Blob.Name(to), b.Bytes); err != nil {
+			if err := c.Blobs.Put(putting, record.Block.Blob.Name(to), b.Bytes); err != nil {
 				c.DiscardRefused(ctx, to, err, record.Block.Blob)
 				return Saved{}, fmt.Errorf("%w: %w", ErrNotStored, err)
 			}
