@@ -107,9 +107,12 @@ func (d *Dictionary) Refer(keys [][]byte, refs []uint32) {
 		d.add(keys, refs)
 	}
 	for i, id := range refs[:len(keys)] {
-		refs[i] = (id | SharedRef) * uint32(vector.OneIf(id != NotFound))
+		refs[i] = sharedRef(id)
 	}
 }
+
+// sharedRef returns zero for NotFound.
+func sharedRef(id uint32) uint32 { return (id | SharedRef) * uint32(vector.OneIf(id != NotFound)) }
 
 // Find returns a key's number, if it has one. d may be nil.
 func (d *Dictionary) Find(key []byte) (number uint32, ok bool) {
@@ -134,27 +137,33 @@ func (d *Dictionary) add(keys [][]byte, ids []uint32) {
 			rest = append(rest, key)
 		}
 	}
-	d.mu.Lock()
-	if d.allowance != nil && d.allowance.Used.Load() > d.allowance.Limit {
-		d.closed.Store(true)
-	}
-	if t := &d.values; d.Closed() {
-		t.find(rest, batchIDs[:]) // Some may have got in since we looked.
-	} else {
-		t.intern(rest, batchIDs[:])
-		d.listed.Store(&KeyTable{Data: t.list.Data, Starts: t.list.Starts})
-		if before := d.size.Swap(int64(t.size())); d.allowance != nil {
-			d.allowance.Used.Add(int64(t.size()) - before)
-		}
-		d.closed.Store(t.size() >= d.limit)
-	}
-	d.mu.Unlock()
+	d.extend(func() { d.values.intern(rest, batchIDs[:]) }, func() { d.values.find(rest, batchIDs[:]) })
 	for i, next := 0, 0; i < len(keys); i++ {
 		if wanted(i) {
 			ids[i] = batchIDs[next]
 			next++
 		}
 	}
+}
+
+// extend calls intern under the lock. If d is closed it calls find instead, since some keys may have got in since the caller looked.
+func (d *Dictionary) extend(intern, find func()) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.allowance != nil && d.allowance.Used.Load() > d.allowance.Limit {
+		d.closed.Store(true)
+	}
+	if d.Closed() {
+		find()
+		return
+	}
+	intern()
+	t := &d.values
+	d.listed.Store(&KeyTable{Data: t.list.Data, Starts: t.list.Starts})
+	if before := d.size.Swap(int64(t.size())); d.allowance != nil {
+		d.allowance.Used.Add(int64(t.size()) - before)
+	}
+	d.closed.Store(t.size() >= d.limit)
 }
 
 // Len is how many values have numbers.

@@ -1,6 +1,7 @@
 package dict
 
 import (
+	"slices"
 	"unsafe"
 
 	"github.com/lanternwatch/shardlog/internal/base/pool"
@@ -14,39 +15,73 @@ import (
 // ReferStrings is Refer for some entries of a column's strings, at most BatchKeys. Those of 128 bytes or more get no ref.
 func (d *Dictionary) ReferStrings(scratch *vector.KeyBatch, strings *block.Strings, entries, refs []uint32) {
 	var tags [vector.BatchKeys]slot
-	data, bounds := strings.Plain()
-	short := 0
-	for ; short < len(entries) && data != nil; short++ {
-		start := bounds[entries[short]]
-		n := bounds[entries[short]+1] - start
-		switch {
-		case n <= tagBytes && int(start)+12 <= len(data):
-			tags[short] = tagOfText((*[12]byte)(data[start:start+12]), n)
-		case short == 0 && n > tagBytes:
-			short, data = -1, nil // Most likely the others are long too.
-		default:
-			tags[short] = slot{rest: 1<<32 - 1} // No key has that tag.
-		}
-	}
-	d.mu.RLock()
-	d.values.findTags(tags[:short], refs)
-	d.mu.RUnlock()
-
-	var open, places [vector.BatchKeys]uint32
-	n := 0
-	for i, entry := range entries {
-		found := i < short && refs[i] != NotFound
-		refs[i] = (refs[i] | SharedRef) * uint32(vector.OneIf(found))
-		open[n%vector.BatchKeys], places[n%vector.BatchKeys] = entry, uint32(i)
-		n += vector.OneIf(!found)
-	}
-	if n == 0 {
+	var places [vector.BatchKeys]uint8
+	short := tagTexts(strings, entries, &tags, &places)
+	d.referTexts(tags[:short], scratch.IDs[:short])
+	if short == len(entries) {
+		copy(refs, scratch.IDs[:short])
 		return
 	}
-	encoded, keys := scratch.EncodeEntries(strings, open[:n])
+	for i, at := range places[:short] {
+		refs[at] = scratch.IDs[i]
+	}
+	var long [vector.BatchKeys]uint32
+	longPlaces := places[short:len(entries)]
+	for i, at := range longPlaces {
+		long[i], refs[at] = entries[at], 0
+	}
+	encoded, keys := scratch.EncodeEntries(strings, long[:len(longPlaces)])
 	d.Refer(keys, scratch.IDs[:])
 	for i, at := range encoded {
-		refs[places[at]] = scratch.IDs[i]
+		refs[longPlaces[at]] = scratch.IDs[i]
+	}
+}
+
+// tagTexts sets the tags of those entries that are short and plain, and returns how many they are. places gets their
+// places among the entries, and then those of the others. Both keep their order, so values are numbered as they come.
+func tagTexts(strings *block.Strings, entries []uint32, tags *[vector.BatchKeys]slot, places *[vector.BatchKeys]uint8) (short int) {
+	data, bounds := strings.Plain()
+	long := len(entries)
+	for i, entry := range entries {
+		if bounds == nil || bounds[entry+1]-bounds[entry] > tagBytes {
+			long--
+			places[long%vector.BatchKeys] = uint8(i)
+			continue
+		}
+		text, n := data[bounds[entry]:], bounds[entry+1]-bounds[entry]
+		if len(text) <= tagBytes {
+			var padded [tagBytes + 1]byte
+			copy(padded[:], text)
+			tags[short%vector.BatchKeys] = tagOfText(&padded, n)
+		} else {
+			tags[short%vector.BatchKeys] = tagOfText((*[tagBytes + 1]byte)(text), n)
+		}
+		places[short%vector.BatchKeys] = uint8(i)
+		short++
+	}
+	slices.Reverse(places[short:len(entries)])
+	return short
+}
+
+// referTexts is Refer for the tags of short strings, which it overwrites.
+func (d *Dictionary) referTexts(tags []slot, refs []uint32) {
+	d.mu.RLock()
+	d.values.findTags(tags, refs)
+	closed := d.Closed()
+	d.mu.RUnlock()
+	var places [vector.BatchKeys]uint8
+	missing := 0
+	for i, id := range refs {
+		refs[i], tags[missing], places[missing%vector.BatchKeys] = sharedRef(id), tags[i], uint8(i)
+		missing += vector.OneIf(id == NotFound)
+	}
+	if missing == 0 || closed {
+		return
+	}
+	var ids [vector.BatchKeys]uint32
+	d.extend(func() { d.values.internTexts(tags[:missing], ids[:]) }, func() { d.values.findTags(tags[:missing], ids[:]) })
+	for i, at := range places[:missing] {
+		refs[at] = sharedRef(ids[i])
 	}
 }
 

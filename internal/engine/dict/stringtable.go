@@ -6,6 +6,8 @@ import (
 	"hash/maphash"
 	"math/bits"
 
+	"github.com/lanternwatch/shardlog/internal/base/grow"
+	"github.com/lanternwatch/shardlog/internal/base/prefetch"
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/base/wire"
 	"github.com/lanternwatch/shardlog/internal/engine/vector"
@@ -15,7 +17,7 @@ import (
 // caches together, so it is laid out for a short key to be found with one read of memory.
 type stringTable struct {
 	list KeyTable // which has no slots
-	// slots is an open hash table, at most three quarters full.
+	// slots is an open hash table, at most three quarters full. Each key's search begins at the start of a bucket.
 	slots []slot
 }
 
@@ -28,6 +30,8 @@ type slot struct {
 
 const (
 	slotBytes, tagBytes = 16, 11
+	// A bucket is a line of the processor's cache.
+	bucketSlots = 4
 	// The top byte of a tag is the length of a string's text, or otherTag plus that of another key, or longTag.
 	otherTag, longTag = 0x10, 0xff
 )
@@ -72,7 +76,7 @@ func (t *stringTable) size() int {
 // home rises with a tag's hash, so a table is rehashed from start to end.
 func (t *stringTable) home(tag slot) uint32 {
 	hi, lo := bits.Mul64(tag.head^tagSeeds[0], uint64(tag.rest)^tagSeeds[1])
-	return uint32((hi ^ lo) * 0x9e3779b97f4a7c15 >> 32 * uint64(len(t.slots)) >> 32)
+	return uint32((hi^lo)*0x9e3779b97f4a7c15>>32*uint64(len(t.slots))>>32) &^ (bucketSlots - 1)
 }
 
 // seek returns the first slot from at on that is empty or has the tag.
@@ -87,21 +91,7 @@ func seek(slots []slot, at uint32, tag slot) uint32 {
 	}
 }
 
-// warm sets homes for a batch of tags, and reads them so that the misses overlap. The sum keeps the compiler from dropping the reads.
-//
-//go:noinline
-func (t *stringTable) warm(tags []slot, homes []uint32) (sum uint32) {
-	homes = homes[:len(tags)]
-	for i, tag := range tags {
-		homes[i] = t.home(tag)
-	}
-	for slots, i := t.slots, 0; i < len(homes); i++ {
-		sum += slots[homes[i]].id + slots[min(int(homes[i])+1, len(slots)-1)].id
-	}
-	return sum
-}
-
-// findTags sets ids to the numbers of the first keys that have the tags, or to NotFound.
+// findTags sets ids to the numbers of keys that have the tags, or to NotFound. It takes BatchKeys at most.
 func (t *stringTable) findTags(tags []slot, ids []uint32) {
 	if len(t.slots) == 0 {
 		for i := range tags {
@@ -109,13 +99,40 @@ func (t *stringTable) findTags(tags []slot, ids []uint32) {
 		}
 		return
 	}
-	t.warm(tags, ids)
-	for slots, i := t.slots, 0; i < len(tags); i++ {
-		ids[i] = slots[seek(slots, ids[i], tags[i])].id - 1
+	var homes [vector.BatchKeys]uint32
+	for i, tag := range tags {
+		homes[i%vector.BatchKeys] = t.home(tag)
+	}
+	prefetch.Each(t.slots, homes[:len(tags)])
+	var further [vector.BatchKeys]uint8
+	for _, i := range findInBuckets(t.slots, tags, &homes, ids, &further) {
+		ids[i] = t.slots[seek(t.slots, homes[i]+bucketSlots, tags[i])].id - 1
 	}
 }
 
-// warmKeys is warm for the keys that have some numbers, which it overwrites.
+// findInBuckets is findTags for the first bucket of each tag. It returns the places of those that a full bucket lacks.
+// It has no branch on what it reads, which would be mispredicted for every third tag.
+//
+//go:noinline
+func findInBuckets(slots, tags []slot, homes *[vector.BatchKeys]uint32, ids []uint32, further *[vector.BatchKeys]uint8) []uint8 {
+	var n uint
+	ids = ids[:len(tags)]
+	for i, tag := range tags {
+		bucket := (*[bucketSlots]slot)(slots[homes[i%vector.BatchKeys]:])
+		id := max(bucket[0].idOf(tag), bucket[1].idOf(tag), bucket[2].idOf(tag), bucket[3].idOf(tag))
+		ids[i], further[n%vector.BatchKeys] = id-1, uint8(i)
+		n += uint(vector.OneIf(id == 0) & vector.OneIf(bucket[bucketSlots-1].id != 0))
+	}
+	return further[:n]
+}
+
+// idOf returns zero unless the slot has the tag.
+func (s *slot) idOf(tag slot) uint32 {
+	return s.id & -uint32(vector.OneIf(s.head^tag.head|uint64(s.rest^tag.rest) == 0))
+}
+
+// warmKeys reads the keys that have some numbers, so that the misses overlap. It overwrites the numbers. The sum keeps the
+// compiler from dropping the reads.
 //
 //go:noinline
 func (t *KeyTable) warmKeys(ids []uint32) (sum byte) {
@@ -163,9 +180,7 @@ func (t *stringTable) find(keys [][]byte, ids []uint32) (missing int) {
 
 // intern is find that adds the keys that are new.
 func (t *stringTable) intern(keys [][]byte, ids []uint32) {
-	if need := t.list.Len() + len(keys); 4*need >= 3*len(t.slots) {
-		t.rehash(2*need + 16)
-	}
+	t.reserve(len(keys))
 	for i, key := range keys {
 		tag, l := tagOf(key), &t.list
 		s := t.probe(tag, key)
@@ -177,9 +192,39 @@ func (t *stringTable) intern(keys [][]byte, ids []uint32) {
 	}
 }
 
-func (t *stringTable) rehash(slots int) {
+// internTexts is intern for the tags of short strings.
+func (t *stringTable) internTexts(tags []slot, ids []uint32) {
+	const prefixBytes = 3 // the key's length, its kind and the text's length
+	t.reserve(len(tags))
+	for i, tag := range tags {
+		s, l := &t.slots[seek(t.slots, t.home(tag), tag)], &t.list
+		if s.id == 0 {
+			start, n := len(l.Data), byte(tag.rest>>24)
+			data := append(l.Data, n+prefixBytes-1, byte(value.KindString), n)
+			data = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(data, tag.head), tag.rest)
+			l.Starts, l.Data = append(l.Starts, uint32(start)), data[:start+prefixBytes+int(n)]
+			*s = slot{tag.head, tag.rest, uint32(l.Len())}
+		}
+		ids[i] = s.id - 1
+	}
+}
+
+// reserve makes room for so many more keys. Fresh pages cost more than the keys that go in them, so everything at least doubles.
+func (t *stringTable) reserve(more int) {
+	l := &t.list
+	need := l.Len() + more
+	if need > cap(l.Starts) {
+		l.Starts = grow.By(l.Starts, need)
+	}
+	if bytes := slotBytes * more; len(l.Data)+bytes > cap(l.Data) {
+		l.Data = grow.By(l.Data, len(l.Data)+bytes)
+	}
+	if 4*need < 3*len(t.slots) {
+		return
+	}
 	old := t.slots
-	t.slots = make([]slot, slots)
+	t.slots = make([]slot, (8*need/3+4*bucketSlots)&^(bucketSlots-1))
+	clear(t.slots) // A fresh page that is read before it is written faults twice.
 	for _, s := range old {
 		if s.id != 0 {
 			t.slots[seek(t.slots, t.home(s), slot{rest: 1<<32 - 1})] = s // No key has that tag.
