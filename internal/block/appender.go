@@ -23,6 +23,15 @@ type Appender struct {
 
 	rows    int
 	columns []*growingColumn // in a header's order
+	// fields are those that Append was last given, unless they had a prefix. spelled has them as it goes through them.
+	fields  []string
+	spelled []appendedField
+}
+
+// An appendedField has those of a field's columns that have been looked up, by kind.
+type appendedField struct {
+	name    string
+	columns [numKinds]*growingColumn
 }
 
 // A growingColumn is the values of one field and kind.
@@ -71,20 +80,41 @@ func (a *Appender) Append(selections []Selection, fields []string) error {
 	if growth > 12 {
 		growth = 4 // The first rows say little of how often a field comes, and of how wide its codes will be.
 	}
-	for _, name := range g.begin(selections, append(slices.Clip(fields), TimeField)) {
-		if err := g.findParts(selections, g.order, name); err != nil {
+	g.begin(selections)
+	a.spellOut(selections, fields)
+	for i := range a.spelled {
+		f := &a.spelled[i]
+		if err := g.findParts(selections, g.order, f.name); err != nil {
 			return err
 		}
-		for kind, parts := range g.parts {
-			if len(parts) == 0 {
+		for kind := range g.parts {
+			if len(g.parts[kind]) == 0 {
 				continue
 			}
-			if err := a.column(name, Kind(kind)).append(g, parts, growth); err != nil {
+			if f.columns[kind] == nil {
+				f.columns[kind] = a.column(f.name, Kind(kind))
+			}
+			if err := f.columns[kind].append(g, g.parts[kind], growth); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+// spellOut sets a.spelled. A block may bring only a few rows, so what it can is kept from one call to the next.
+func (a *Appender) spellOut(selections []Selection, fields []string) {
+	if a.fields != nil && slices.Equal(a.fields, fields) {
+		return
+	}
+	names := spellOut(selections, append(slices.Clip(fields), TimeField))
+	a.fields, a.spelled = nil, make([]appendedField, len(names))
+	for i, name := range names {
+		a.spelled[i].name = name
+	}
+	if !slices.ContainsFunc(fields, isPrefix) {
+		a.fields = slices.Clone(fields)
+	}
 }
 
 func (a *Appender) column(name string, kind Kind) *growingColumn {
@@ -115,15 +145,14 @@ func (c *growingColumn) append(g *gatherer, parts []columnPart, growth float64) 
 	for i := range parts {
 		n += len(parts[i].from)
 	}
-	g.keys = resize(g.keys, n)
 	c.appendRows(parts, n, growth)
 	switch c.kind {
 	case String:
 		return c.appendStrings(g, parts, growth)
 	case Float:
-		c.appendFloats(g.keys, parts, growth)
+		c.appendFloats(parts, n, growth)
 	default:
-		c.appendIntegers(g.keys, parts, growth)
+		c.appendIntegers(parts, n, growth)
 	}
 	c.count += n
 	return nil
@@ -148,7 +177,7 @@ func (c *growingColumn) listRows() {
 }
 
 // appendIntegers is for times and booleans too.
-func (c *growingColumn) appendIntegers(numbers []uint64, parts []columnPart, growth float64) {
+func (c *growingColumn) appendIntegers(parts []columnPart, n int, growth float64) {
 	// Steps are powers of ten and divide their columns' bases, so the least divides every time.
 	step := int64(1)
 	if c.kind == Time {
@@ -157,7 +186,6 @@ func (c *growingColumn) appendIntegers(numbers []uint64, parts []columnPart, gro
 			step = min(step, intPowers[c.scale])
 		}
 	}
-	rest := numbers
 	for i := range parts {
 		p, base, factor := &parts[i], int64(0), int64(1)
 		switch c.kind {
@@ -166,16 +194,15 @@ func (c *growingColumn) appendIntegers(numbers []uint64, parts []columnPart, gro
 		case Int:
 			base = p.Base
 		}
-		pickCodes(rest, &p.Codes, p.from, uint64(base), uint64(factor))
-		rest = rest[len(p.from):]
+		p.toNumber = recoding{offset: uint64(base), factor: uint64(factor)}
 	}
-	c.appendNumbers(numbers, intPowers[c.scale]/step, growth)
+	c.appendNumbers(parts, n, intPowers[c.scale]/step, growth)
 	c.scale = uint8(slices.Index(intPowers[:], step))
 }
 
 // appendFloats keeps decimals as codes while they all fit the finest scale among them. Scaling
 // the digits and the divisor alike leaves the quotient, and so its rounding, as it was.
-func (c *growingColumn) appendFloats(numbers []uint64, parts []columnPart, growth float64) {
+func (c *growingColumn) appendFloats(parts []columnPart, n int, growth float64) {
 	if c.floats == nil {
 		was := float64(intPowers[c.scale])
 		decimal, divisor, size := true, was, float64(max(-c.least, c.greatest))/was
@@ -184,20 +211,18 @@ func (c *growingColumn) appendFloats(numbers []uint64, parts []columnPart, growt
 			decimal, divisor, size = decimal && p.Floats == nil, max(divisor, p.Divisor), max(size, -p.info.MinFloat, p.info.MaxFloat)
 		}
 		if decimal && size*divisor <= maxExact/4 { // The base may lie as far below the least as the greatest above.
-			rest := numbers
 			for i := range parts {
 				p := &parts[i]
 				factor := int64(divisor) / int64(p.Divisor)
-				pickCodes(rest, &p.Codes, p.from, uint64(p.Base*factor), uint64(factor))
-				rest = rest[len(p.from):]
+				p.toNumber = recoding{offset: uint64(p.Base * factor), factor: uint64(factor)}
 			}
-			c.appendNumbers(numbers, int64(divisor)/int64(was), growth)
+			c.appendNumbers(parts, n, int64(divisor)/int64(was), growth)
 			c.scale = uint8(slices.Index(intPowers[:], int64(divisor)))
 			return
 		}
 		c.spellOutDecimals()
 	}
-	c.floats = lengthen(c.floats, len(numbers), growth)[:c.count]
+	c.floats = lengthen(c.floats, n, growth)[:c.count]
 	for i := range parts {
 		for _, from := range parts[i].from {
 			x := parts[i].Float(int(from))
@@ -219,14 +244,16 @@ func (c *growingColumn) spellOutDecimals() {
 	c.codes, c.scale = Uints{}, rawScale
 }
 
-// appendNumbers takes int64s, after multiplying those that the column has by factor.
-func (c *growingColumn) appendNumbers(numbers []uint64, factor int64, growth float64) {
+// appendNumbers takes the n int64s that the parts' toNumber give, after multiplying those that the column has by factor.
+func (c *growingColumn) appendNumbers(parts []columnPart, n int, factor int64, growth float64) {
 	least, greatest := int64(math.MaxInt64), int64(math.MinInt64)
 	if c.count > 0 {
 		least, greatest = c.least*factor, c.greatest*factor
 	}
-	for _, n := range numbers {
-		least, greatest = min(least, int64(n)), max(greatest, int64(n))
+	for i := range parts {
+		p := &parts[i]
+		lo, hi := boundsAt(&p.Codes, p.from)
+		least, greatest = min(least, int64(p.toNumber.of(lo))), max(greatest, int64(p.toNumber.of(hi)))
 	}
 	if c.count == 0 || factor != 1 || least < c.base {
 		base := c.baseFor(least, greatest)
@@ -234,7 +261,13 @@ func (c *growingColumn) appendNumbers(numbers []uint64, factor int64, growth flo
 		c.base = base
 	}
 	c.least, c.greatest = least, greatest
-	storeCodes(c.moreCodes(len(numbers), uint64(greatest-c.base), growth), numbers, uint64(c.base))
+	rest := c.moreCodes(n, uint64(greatest-c.base), growth)
+	for i := range parts {
+		p := &parts[i]
+		p.to = nil
+		moveCodes(&rest, p, recoding{offset: p.toNumber.offset - uint64(c.base), factor: p.toNumber.factor})
+		rest = rest.slice(len(p.from), rest.Len())
+	}
 }
 
 // baseFor leaves as much room below the numbers as they span, so that a column is recoded a few times at most.

@@ -8,7 +8,10 @@ type recoding struct {
 	offset, factor uint64
 }
 
-// moveCodes puts a part's values in their places in dst. Strings that have no places go in their order.
+// of is for a recoding without a table.
+func (r recoding) of(code uint64) uint64 { return r.offset + r.factor*code }
+
+// moveCodes puts a part's values in their places in dst. Those that have no places go in their order.
 func moveCodes(dst *Uints, p *columnPart, by recoding) {
 	switch {
 	case dst.U8 != nil:
@@ -44,23 +47,52 @@ func moveCodesTo[D Uint](dst []D, p *columnPart, by recoding) {
 
 //go:noinline
 func recode[D, S Uint](dst []D, src []S, from, to []uint32, by recoding) {
-	if table := by.table; to == nil {
+	switch table, offset, factor := by.table, by.offset, by.factor; {
+	case to == nil && table != nil:
 		dst = dst[:len(from)]
 		for i, at := range from {
 			dst[i] = D(table[src[at]])
 		}
-		return
-	}
-	to = to[:len(from)]
-	if table := by.table; table != nil {
+	case to == nil:
+		dst = dst[:len(from)]
+		for i, at := range from {
+			dst[i] = D(offset + factor*uint64(src[at]))
+		}
+	case table != nil:
+		to = to[:len(from)]
 		for i, at := range from {
 			dst[to[i]] = D(table[src[at]])
 		}
-		return
+	default:
+		to = to[:len(from)]
+		for i, at := range from {
+			dst[to[i]] = D(offset + factor*uint64(src[at]))
+		}
 	}
-	for i, at := range from {
-		dst[to[i]] = D(by.offset + by.factor*uint64(src[at]))
+}
+
+// boundsAt returns the least and the greatest of the codes at some places, of which there must be one.
+func boundsAt(codes *Uints, at []uint32) (least, greatest uint64) {
+	switch {
+	case codes.U8 != nil:
+		return boundsAtOf(codes.U8, at)
+	case codes.U16 != nil:
+		return boundsAtOf(codes.U16, at)
+	case codes.U32 != nil:
+		return boundsAtOf(codes.U32, at)
 	}
+	return boundsAtOf(codes.U64, at)
+}
+
+//go:noinline
+func boundsAtOf[S Uint](codes []S, at []uint32) (least, greatest uint64) {
+	least = uint64(codes[at[0]])
+	greatest = least
+	for _, i := range at {
+		code := uint64(codes[i])
+		least, greatest = min(least, code), max(greatest, code)
+	}
+	return least, greatest
 }
 
 // markUsed sets p.codes to 1 for each string that one of the part's values is.

@@ -83,10 +83,11 @@ type gatherer struct {
 	keys              []uint64
 	order, spareOrder []uint32
 	starts            []uint32
-	// placeOf has, for each selection that lacks some value, one more than the place of each row, or zero.
+	// placeOf has, for each selection that lacks some value, one more than the place of each row from its first to its last, or zero.
 	placeOf  [][]uint32
 	placeAll []uint32
 	parts    [numKinds][]columnPart
+	rows     []uint32
 	indexes  []uint32 // backs the parts' lists
 	codes    []uint32 // likewise
 	strings  intern.Table
@@ -117,6 +118,8 @@ type columnPart struct {
 	from, to []uint32
 	// codes translates a string's place in the column's dictionary.
 	codes []uint32
+	// toNumber gives the number that an appender keeps for a code.
+	toNumber recoding
 }
 
 func (g *gatherer) sortByTime(selections []Selection) (times tableColumn, places []uint32, err error) {
@@ -212,7 +215,8 @@ func (g *gatherer) rank(keyBits int) []uint32 {
 
 func (g *gatherer) gather(times tableColumn, selections []Selection, places []uint32, fields []string) (*Table, error) {
 	out := &Table{columns: []tableColumn{times}}
-	for _, name := range g.begin(selections, fields) {
+	g.begin(selections)
+	for _, name := range spellOut(selections, fields) {
 		if name == TimeField {
 			continue
 		}
@@ -239,18 +243,24 @@ func (g *gatherer) gather(times tableColumn, selections []Selection, places []ui
 
 // Match returns the columns [first, end) that Gather reads for a field.
 func (h *Header) Match(field string) (first, end int) {
-	if strings.HasSuffix(field, ".") {
+	if isPrefix(field) {
 		return h.FindPrefix(field)
 	}
 	return h.Find(field)
 }
 
-// begin starts on some selections, and spells out the fields.
-func (g *gatherer) begin(selections []Selection, fields []string) (names []string) {
+func isPrefix(field string) bool { return strings.HasSuffix(field, ".") }
+
+// begin starts on some selections.
+func (g *gatherer) begin(selections []Selection) {
 	g.placeOf, g.placeAll = resize(g.placeOf, len(selections)), g.placeAll[:0]
 	clear(g.placeOf)
+}
+
+// spellOut returns the names that some fields stand for in the selections, sorted.
+func spellOut(selections []Selection, fields []string) (names []string) {
 	for _, field := range fields {
-		if !strings.HasSuffix(field, ".") {
+		if !isPrefix(field) {
 			names = append(names, field)
 			continue
 		}
@@ -328,64 +338,55 @@ func (p *columnPart) pickFewStrings() {
 
 // presentOnly returns the numbers and places of the values that selection n's rows have in c.
 func (g *gatherer) presentOnly(n int, c *Column, rows, places []uint32) (from, to []uint32) {
-	if first, end := rows[0], rows[len(rows)-1]+1; int(end-first) == len(rows) {
-		return g.presentBetween(c.Present, first, end, places)
-	}
-	most := min(c.Count, len(rows)) + 1
+	first, end := rows[0], rows[len(rows)-1]+1
+	least, _ := c.Present.Index(int(first))
+	limit, _ := c.Present.Index(int(end))
+	most := min(limit-least, len(rows)) + 1
 	from, to, count := carve(&g.indexes, most), carve(&g.indexes, most), 0
-	if len(rows) < c.Count {
+	if 2*len(rows) < limit-least {
 		for i, row := range rows {
-			if value, present := c.Present.Index(int(row)); present {
-				from[count], to[count] = uint32(value), places[i]
+			value, present := c.Present.Index(int(row))
+			from[count], to[count] = uint32(value), places[i]
+			if present {
 				count++
 			}
 		}
 		return from[:count], to[:count]
 	}
 	if g.placeOf[n] == nil {
-		g.placeOf[n] = carve(&g.placeAll, c.Rows)
+		g.placeOf[n] = carve(&g.placeAll, int(end-first))
 		clear(g.placeOf[n])
 		for i, row := range rows {
-			g.placeOf[n][row] = places[i] + 1
+			g.placeOf[n][row-first] = places[i] + 1
 		}
 	}
-	placeOf, value := g.placeOf[n], uint32(0)
-	take := func(row int) {
-		from[count], to[count] = value, placeOf[row]-1
-		count += int(min(placeOf[row], 1))
-		value++
-	}
-	for _, row := range c.Present.List {
-		take(int(row))
-	}
-	for w, word := range c.Present.Bits {
-		for ; word != 0; word &= word - 1 {
-			take(64*w + bits.TrailingZeros64(word))
-		}
-	}
+	count = takePresent(from, to, g.placeOf[n], g.presentRows(c.Present, first, end, least, limit), first, uint32(least))
 	return from[:count], to[:count]
 }
 
-// presentBetween is presentOnly for rows without a gap, as a range of time is in a sorted block.
-func (g *gatherer) presentBetween(p *Presence, first, end uint32, places []uint32) (from, to []uint32) {
-	least, _ := p.Index(int(first))
-	limit, _ := p.Index(int(end))
-	from, to = carve(&g.indexes, limit-least), carve(&g.indexes, limit-least)
-	for i := range from {
-		from[i] = uint32(least + i)
-	}
+// presentRows returns the rows of the values from least to limit, which lie from first to end. They are good until the next call.
+func (g *gatherer) presentRows(p *Presence, first, end uint32, least, limit int) []uint32 {
 	if p.Bits == nil {
-		for i, row := range p.List[least:limit] {
-			to[i] = places[row-first]
-		}
-		return from, to
+		return p.List[least:limit]
 	}
-	for w, n, skip := first/64, 0, first%64; n < len(to); w, skip = w+1, 0 {
-		for word := p.Bits[w] >> skip << skip; word != 0 && n < len(to); word, n = word&(word-1), n+1 {
-			to[n] = places[64*w+uint32(bits.TrailingZeros64(word))-first]
-		}
+	from, to := first/64, (end+63)/64
+	g.rows = listBits(g.rows, p.Bits[from:to], int(p.ranks[to]-p.ranks[from]))
+	rows := g.rows[least-int(p.ranks[from]):][:limit-least]
+	addTo(rows, 64*from)
+	return rows
+}
+
+// takePresent lists the values, numbered from value on, whose rows have a place. placeOf begins at the row first.
+//
+//go:noinline
+func takePresent(from, to, placeOf, rows []uint32, first, value uint32) (count int) {
+	to = to[:len(from)]
+	for i, row := range rows {
+		place := placeOf[row-first]
+		from[count], to[count] = value+uint32(i), place-1
+		count += int(min(place, 1))
 	}
-	return from, to
+	return count
 }
 
 // carve takes n elements from the end of a slab. Earlier ones stay where they are.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/bench/workload"
 	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/engine/vector"
 	"github.com/lanternwatch/shardlog/internal/sql"
 	"github.com/lanternwatch/shardlog/internal/sql/parse"
 	"github.com/lanternwatch/shardlog/internal/sql/planner"
@@ -41,30 +42,32 @@ func newFlowLoads(b *testing.B, rules int) (loads []*flowLoad, rows int) {
 	return loads, rows
 }
 
-// appended returns a segment's rows, but for the late ones, which a flow keeps apart.
+// appended returns a segment's rows. The late ones go to a table of their own.
 func (l *flowLoad) appended(b *testing.B, blocks []Block) *block.Table {
-	a := block.Appender{Expected: len(blocks) * blocks[0].Header.Rows}
-	a.LexiconOf = func(field string) *block.Lexicon {
+	lexiconOf := func(field string) *block.Lexicon {
 		if d := l.dictionaries[field]; d != nil && d.Len() > 1<<11 {
 			return &block.Lexicon{Numberer: d}
 		}
 		return nil
 	}
-	var rows []uint32
+	appenders := [...]block.Appender{{Expected: len(blocks) * blocks[0].Header.Rows, LexiconOf: lexiconOf}, {LexiconOf: lexiconOf}}
+	var rows [len(appenders)][]uint32
 	var times []int64
 	for _, in := range blocks {
 		c, _ := in.Columns.Column(block.TimeColumn)
-		times, rows = c.AppendInts(times[:0]), rows[:0]
+		times, rows[0], rows[1] = c.AppendInts(times[:0]), rows[0][:0], rows[1][:0]
 		for row, t := range times {
-			if uint64(t-epoch+int64(time.Second)) < uint64(time.Duration(l.seq/workload.Producers+3)*time.Second) {
-				rows = append(rows, uint32(row))
+			late := vector.OneIf(uint64(t-epoch+int64(time.Second)) >= uint64(time.Duration(l.seq/workload.Producers+3)*time.Second))
+			rows[late] = append(rows[late], uint32(row))
+		}
+		for i := range appenders {
+			if err := appenders[i].Append([]block.Selection{{Header: in.Header, Columns: in.Columns, Rows: rows[i]}}, l.fields); err != nil {
+				b.Fatal(err)
 			}
 		}
-		if err := a.Append([]block.Selection{{Header: in.Header, Columns: in.Columns, Rows: rows}}, l.fields); err != nil {
-			b.Fatal(err)
-		}
 	}
-	return a.Finish()
+	appenders[1].Finish()
+	return appenders[0].Finish()
 }
 
 func (l *flowLoad) fold(b *testing.B, t *block.Table) {
@@ -106,7 +109,8 @@ func BenchmarkFlow(b *testing.B) {
 					}
 				}
 			}
-			round() // This decodes the columns and fills the dictionaries.
+			round() // These decode the columns and fill the dictionaries.
+			round()
 			appending, folding, bytes = 0, 0, 0
 			for b.Loop() {
 				round()
