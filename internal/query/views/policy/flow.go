@@ -53,10 +53,10 @@ func (z *Limits) Open(f meta.Flow, p *Pace, room Room) meta.Opening {
 	}
 	last := f.Cutoff
 	for _, s := range f.Open {
-		// A segment that has had far more rows than were expected ends early.
+		// A segment that has had far more rows than were expected ends early. So does one that lacks a field, since some views read it from blocks.
 		sofar := sql.Range{Min: s.Times.Min, Max: grid.Cell(max(p.head(), s.Times.Min), grid.Widths[0]).Max}
 		large := float64(s.Rows)*grid.Seconds(sofar) > 2*z.segmentLimit || s.Bytes > room.segmentBytes()
-		if sofar.Max < s.Times.Max && large {
+		if sofar.Max < s.Times.Max && (large || s.Generation != f.Generation) {
 			order.CutAt, last = sofar.Max, sofar.Max
 			break
 		}

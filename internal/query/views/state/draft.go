@@ -54,7 +54,7 @@ type Draft struct {
 	from *State // nil before the first advance
 	// changed has the views whose contents are the draft's own.
 	changed map[ViewID]bool
-	// Spoiled lists the views that have lost panes from which deleted rows could not be subtracted.
+	// Spoiled lists the views that have lost panes from which deleted rows could not be subtracted, or have missed a fold.
 	Spoiled []ViewID
 }
 

@@ -12,7 +12,7 @@ import (
 
 // This file turns kept rows into panes.
 
-// CloseSegments moves the cutoff past the open segments that end by a time. The views that fold get a pane for each.
+// CloseSegments moves the cutoff past the open segments that end by a time. The views that fold get a pane for each that has their fields.
 func (a *Advance) CloseSegments(until int64) (err error) {
 	f := &a.flow
 	closing := f.segments[len(f.closed()):]
@@ -29,9 +29,14 @@ func (a *Advance) CloseSegments(until int64) (err error) {
 	}
 	var folds []fold
 	for i, floor := 0, FloorOf(a.snapshots); i < len(a.Views) && len(closing) > 0; i++ {
-		if a.Folds(i, f.cutoff, floor) {
-			folds = append(folds, fold{a.Views[i].ID, closing})
+		if !a.Folds(i, f.cutoff, floor) {
+			continue
 		}
+		v, own := a.Views[i].ID, closing
+		if lacks := func(s segment) bool { return !s.meet(a.views[v].needs) }; slices.ContainsFunc(own, lacks) {
+			own, a.Spoiled = slices.DeleteFunc(slices.Clone(own), lacks), append(a.Spoiled, v)
+		}
+		folds = append(folds, fold{v, own})
 	}
 	return a.foldAll(folds)
 }

@@ -49,10 +49,10 @@ func (a *Advance) takeIn() error {
 	return a.eachFresh(a.delta.blocks, a.addBlock)
 }
 
-// startOver is takeIn for the first advance, and for one that has added fields. It reads the open segments and the outliers again.
+// startOver is takeIn for the first advance, and for one that has added fields. It reads the outliers again. The open
+// segments stay without the new fields, and so serve only the views that were there before.
 func (a *Advance) startOver() error {
 	f := &a.flow
-	f.segments = f.closed()
 	if a.from == nil {
 		f.cutoff = min(max(a.FirstCutoff(), 0), lastCutoff)
 	} else if err := a.eachFresh(a.delta.blocks, a.addBlock); err != nil {

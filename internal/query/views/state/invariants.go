@@ -70,8 +70,7 @@ func (f *flow) check() error {
 	next := f.cutoff + 1
 	for i, s := range f.segments {
 		open := s.times.Max > f.cutoff
-		if s.times.Empty() || i > 0 && s.times.Min <= f.segments[i-1].times.Max ||
-			open && (s.times.Min != next || s.generation != f.generation) {
+		if s.times.Empty() || i > 0 && s.times.Min <= f.segments[i-1].times.Max || open && s.times.Min != next {
 			return fmt.Errorf("the segment from %d to %d is out of place, with the cutoff at %d", s.times.Min, s.times.Max, f.cutoff)
 		}
 		next = max(next, s.times.Max+1)
