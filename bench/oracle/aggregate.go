@@ -6,6 +6,7 @@ import (
 	"math/big"
 	"math/bits"
 	"slices"
+	"time"
 
 	"github.com/lanternwatch/shardlog/bench/workload"
 )
@@ -25,11 +26,14 @@ type state struct {
 
 func newGroup(q *workload.Query) *group { return &group{states: make([]state, len(q.Aggregates))} }
 
-func (g *group) add(q *workload.Query, e *workload.Event) {
+func (g *group) add(q *workload.Query, e *workload.Event, now time.Time) {
 	g.rows++
 	for i := range q.Aggregates {
 		a, s := &q.Aggregates[i], &g.states[i]
 		if a.Filter.Field != nil && !holds(a.Filter, e.Get(a.Filter.Field)) {
+			continue
+		}
+		if a.Recent > 0 && int64(e.Get(workload.Time)) <= now.Add(-a.Recent).UnixMilli() {
 			continue
 		}
 		if a.Field == nil {

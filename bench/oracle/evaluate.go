@@ -108,12 +108,13 @@ type groupKey struct{ bucket, by workload.Code }
 // A scan evaluates a query one event at a time.
 type scan struct {
 	query    *workload.Query
+	now      time.Time
 	from, to int64 // the events wanted are in [from, to)
 	groups   map[groupKey]*group
 }
 
 func newScan(q *workload.Query, now time.Time) *scan {
-	s := &scan{query: q, from: math.MinInt64, to: math.MaxInt64, groups: map[groupKey]*group{}}
+	s := &scan{query: q, now: now, from: math.MinInt64, to: math.MaxInt64, groups: map[groupKey]*group{}}
 	if q.To != 0 {
 		s.from, s.to = q.From, q.To
 	}
@@ -160,7 +161,7 @@ events:
 				s.groups[key] = last
 			}
 		}
-		last.add(q, &e)
+		last.add(q, &e, s.now)
 	}
 }
 

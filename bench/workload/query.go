@@ -117,17 +117,25 @@ const (
 // An Aggregate is one computed column.
 type Aggregate struct {
 	Func   Func
-	Field  *Field    // nil for Count and Ratio
-	Filter Condition // needed for Ratio; for the others, if set, the events that they take
-	Less   int       // for a Sum of integers: taken off each value, so that some are negative
-	P      float64   // for Percentile and Interpolated
-	Approx bool      // for Percentile and Distinct
+	Field  *Field        // nil for Count and Ratio
+	Filter Condition     // needed for Ratio; for the others, if set, the events that they take
+	Recent time.Duration // if set, it takes only the events after now() - Recent
+	Less   int           // for a Sum of integers: taken off each value, so that some are negative
+	P      float64       // for Percentile and Interpolated
+	Approx bool          // for Percentile and Distinct
 }
 
 func (a Aggregate) sql(t *Tenant) string {
 	text := a.call(t)
+	var filters []string
 	if a.Filter.Field != nil {
-		text += " FILTER (WHERE " + a.Filter.SQL(t) + ")"
+		filters = append(filters, a.Filter.SQL(t))
+	}
+	if a.Recent > 0 {
+		filters = append(filters, within(a.Recent))
+	}
+	if filters != nil {
+		text += " FILTER (WHERE " + strings.Join(filters, " AND ") + ")"
 	}
 	if a.Func == Ratio {
 		text += " / count(*)"
@@ -213,7 +221,7 @@ func (q *Query) ranking(keys string) (text string) {
 
 func (q *Query) conditions() (where []string) {
 	if q.Window > 0 {
-		where = append(where, "time > now() - interval '"+interval(q.Window)+"'")
+		where = append(where, within(q.Window))
 	}
 	if q.UpToNow {
 		where = append(where, "time <= now()")
@@ -227,6 +235,8 @@ func (q *Query) conditions() (where []string) {
 	}
 	return where
 }
+
+func within(d time.Duration) string { return "time > now() - interval '" + interval(d) + "'" }
 
 func interval(d time.Duration) string {
 	if d%time.Minute != 0 {

@@ -42,7 +42,9 @@ var (
 	flowAggregates = []string{"count(*)", "sum(ms), avg(ms)", `sum("http.size"), count("http.route")`, "min(ms), max(status)", "min(v), max(v)",
 		"count(*) FILTER (WHERE status >= 500), count(*)", "sum(v) FILTER (WHERE ok), avg(v)", "count(DISTINCT who)", "approx_count_distinct(who)",
 		"count(DISTINCT status)", "approx_count_distinct(status)", "percentile_disc(0.9) WITHIN GROUP (ORDER BY ms)", "median(ms)",
-		"approx_percentile(ms, 0.9)", "sum(v * 0.1), stddev(v)", "count(DISTINCT to_jsonb(http)::text)"}
+		"approx_percentile(ms, 0.9)", "sum(v * 0.1), stddev(v)", "count(DISTINCT to_jsonb(http)::text)",
+		"count(*) FILTER (WHERE status >= 500 AND time > now() - interval '10 seconds'), count(*)",
+		"count(DISTINCT who) FILTER (WHERE time >= now() - interval '5 seconds'), median(CASE WHEN time < now() - interval '20 seconds' THEN ms END)"}
 	flowWindows = []string{"time > now() - interval '30 seconds'", "time > now() - interval '30 seconds' AND time <= now()",
 		"time > now() - interval '2 minutes'", "time > now() - interval '15 minutes' AND time <= now()", "true"}
 )

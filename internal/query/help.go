@@ -95,6 +95,11 @@ func (n *Node) planOf(ctx context.Context, a *assignment) (*sql.Plan, error) {
 	if a.pass != nil {
 		plan, fits = whole.For(a.pass)
 	}
+	for _, band := range whole.Bands() {
+		if band.Fingerprint == a.fingerprint {
+			plan = band
+		}
+	}
 	if !fits || plan.Fingerprint != a.fingerprint || a.query.OtherDialect {
 		return nil, errOtherDialect
 	}
@@ -191,7 +196,7 @@ func (e *execution) spreader(req *leaf.Request) scan.Spreader {
 	}
 	canSplit := e.plan != nil && (e.plan.Pass != nil || passes.Splittable(e.plan))
 	return &spread.Spreader{
-		Local: e.node.scanner, Helpers: helpers{fleet{e.node, req.Dataset}, req, e.plan},
+		Local: e.node.scanner, Helpers: helpers{fleet{e.node, req.Dataset}, req},
 		RowsPerNode: e.node.rowsPerNode, CacheRows: e.node.queryMemory / cachedBytesPerRow, RetryHere: !canSplit,
 	}
 }
@@ -227,7 +232,6 @@ func (f fleet) Near(nodes []*place.Node, s logtypes.Shard, b *shard.Block) (near
 type helpers struct {
 	fleet
 	served *leaf.Request
-	plan   *sql.Plan
 }
 
 func (h helpers) Bytes() int64 { return int64(len(h.served.Append(nil))) }
@@ -235,8 +239,8 @@ func (h helpers) Bytes() int64 { return int64(len(h.served.Append(nil))) }
 func (h helpers) IsFinal(err error) bool { return isQueryError(err) }
 
 func (h helpers) Scan(ctx context.Context, node *place.Node, job *scan.Job, snapshots []scan.Snapshot) (spread.Reply, error) {
-	a := newAssignment(h.served, h.plan, snapshots)
-	a.within, a.readOnce, a.counted = job.Plan.Range, job.ReadOnce, job.Plan.Counted
+	a := newAssignment(h.served, job.Plan, snapshots)
+	a.readOnce, a.counted = job.ReadOnce, job.Plan.Counted
 	body, err := h.node.askForHelp(ctx, node, a)
 	r := wire.NewReader(body)
 	reply := spread.Reply{Stats: scan.ReadStats(r)}

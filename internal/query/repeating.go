@@ -83,6 +83,9 @@ func newRepeating(dir disk.Dir, hurry bool) *repeating {
 
 func keyOf(req *leaf.Request, plan *sql.Plan) repeatingKey {
 	key := repeatingKey{dataset: req.Dataset, shard: req.Shards[0], plan: plan.Fingerprint}
+	if bands := plan.Bands(); bands != nil {
+		key.plan = bands[0].Fingerprint // Its own differs in each run.
+	}
 	if plan.Range.Min > 0 {
 		key.minutes = (plan.Now - plan.Range.Min + value.Minute/2) / value.Minute
 	}

@@ -16,9 +16,12 @@ func (m *Manager) Maintained(id shard.DatasetID, s logtypes.Shard, plan *sql.Pla
 	if !policy.CanHaveView(plan) {
 		return false, false
 	}
+	plans := viewedPlans(plan)
 	m.withMaintainer(id, s, func(mt *maintainer) {
-		if v := mt.set.find(plan); v != nil && v.Active {
-			maintained, repeated = true, v.Period != 0
+		for _, plan := range plans {
+			if v := mt.set.find(plan); v != nil && v.Active {
+				maintained, repeated = true, repeated || v.Period != 0
+			}
 		}
 	})
 	return maintained, repeated
@@ -64,8 +67,14 @@ func (set *viewSet) isOnlyWarming(now time.Time) bool {
 	return now.Sub(set.warmed) < policy.WarmingLasts && now.Sub(set.asked) > policy.WarmingLasts
 }
 
-// withViews calls f with the plan's view in each group of the shards, if there is room for it.
+// withViews calls f with the plan's views in each group of the shards, if there is room for them.
 func (m *Manager) withViews(id shard.DatasetID, shards []logtypes.Shard, plan *sql.Plan, seen time.Time, f func(*viewSet, *view)) {
+	for _, plan := range viewedPlans(plan) {
+		m.withOwnViews(id, shards, plan, seen, f)
+	}
+}
+
+func (m *Manager) withOwnViews(id shard.DatasetID, shards []logtypes.Shard, plan *sql.Plan, seen time.Time, f func(*viewSet, *view)) {
 	if !policy.CanHaveView(plan) {
 		return
 	}

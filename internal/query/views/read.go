@@ -27,6 +27,9 @@ func (m *Manager) Scan(ctx context.Context, job *scan.Job, snapshots []scan.Snap
 	if job.NoResultCache || !policy.CanHaveView(job.Plan) || scan.HasSamples(snapshots) {
 		return m.cfg.Scanner.Scan(ctx, job, snapshots)
 	}
+	if bands := job.Plan.Bands(); bands != nil {
+		return m.scanBands(ctx, job, bands, snapshots)
+	}
 	// All groups are observed before any is read, so that their builds run side by side.
 	var total scan.Result
 	var unserved []scan.Snapshot

@@ -2,6 +2,7 @@ package views
 
 import (
 	"context"
+	"slices"
 
 	"github.com/lanternwatch/shardlog/internal/admit/sched"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
@@ -15,11 +16,12 @@ import (
 // IsCold reports whether the shards have been queried here, and none has a built view for the plan or summaries in its place. Such a
 // job can be refused before it reads the log, and before it has a view made that its tenant has no room to wait for.
 func (m *Manager) IsCold(id shard.DatasetID, shards []logtypes.Shard, plan *sql.Plan) (cold bool) {
+	plans := viewedPlans(plan)
 	for key := range m.groupsOf(id, shards) {
 		m.mu.RLock()
 		set := m.sets[key]
 		m.mu.RUnlock()
-		if set != nil && set.isWarmFor(plan) {
+		if set != nil && slices.ContainsFunc(plans, set.isWarmFor) {
 			return false
 		}
 		cold = cold || set != nil

@@ -111,6 +111,12 @@ func (d *Dataset) StandardQuery(q *history.Query) workload.Query {
 	rule.Window, rule.From, rule.To = q.Window, q.From, q.To
 	// Audits must be of the same events, and now() lets in those that were in the future.
 	rule.UpToNow = rule.UpToNow && !q.Audit
+	if q.Audit {
+		rule.Aggregates = slices.Clone(rule.Aggregates)
+		for i := range rule.Aggregates {
+			rule.Aggregates[i].Recent = 0
+		}
+	}
 	return rule
 }
 

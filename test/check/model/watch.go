@@ -57,6 +57,7 @@ func newWatches() []Watch {
 	)
 	of := func(all ...w.Aggregate) []w.Aggregate { return all }
 	only := func(a w.Aggregate, c w.Condition) w.Aggregate { a.Filter = c; return a }
+	last := func(d time.Duration, a w.Aggregate) w.Aggregate { a.Recent = d; return a }
 	return []Watch{
 		{1 * s, 12 * s, 0, w.Query{By: w.User, Top: 10, Aggregates: of(count)}},
 		{2 * s, 60 * s, ms, w.Query{By: w.User, Top: 10, Aggregates: of(count)}},
@@ -83,5 +84,8 @@ func newWatches() []Watch {
 		{2 * s, 30 * s, ms, w.Query{Bucket: 5 * s, Aggregates: of(count, floatSum, least, most, w.Aggregate{Func: w.Ratio, Filter: failed})}},
 		{5 * s, 0, 0, w.Query{Bucket: 60 * s, Where: []w.Condition{slow}, Aggregates: of(floatSum, only(most, failed))}},
 		{3 * s, 60 * s, 0, w.Query{By: w.Region, Aggregates: of(users, p99)}.Approximate()},
+
+		{1 * s, 60 * s, 0, w.Query{Aggregates: of(count, only(count, failed), last(10*s, count), last(10*s, only(count, failed)))}}, // a burn rate
+		{3 * s, 40 * s, 0, w.Query{By: w.Region, Aggregates: of(last(5*s, users), last(20*s, p99), last(20*s, most), floatSum)}},
 	}
 }

@@ -120,7 +120,8 @@ func (z *Limits) Rollups(v *View, panes []meta.Pane, width int64, site Site, roo
 		}
 		cell := panes[:starting]
 		panes = panes[starting:]
-		if inside < fewestTiles || times.Min <= x.edgeUntil {
+		// A window that ends well before now, as a band's does, has yet to move through its latest panes.
+		if inside < fewestTiles || times.Min <= x.edgeUntil || v.Window.Max < min(times.Max, v.Now-value.Minute) {
 			continue
 		}
 		var count, bytes, covered int64

@@ -46,6 +46,7 @@ const (
 	SummaryAudited                 // an answer from summaries agreed with a plain scan
 	ServedFromTable                // a group of shards was read from a table view
 	TableAudited                   // such an answer agreed with a plain scan
+	ServedInBands                  // a query was divided where it compares the time
 	NumEvents
 )
 
@@ -56,6 +57,7 @@ var Names = [NumEvents]string{
 	"pane_rolled_up", "pane_consolidated", "converted", "evicted", "shed", "failed", "reset", "audited", "audit_mismatch",
 	"slice_saved", "save_failed", "remnant_saved", "slice_read", "slice_served", "slice_repaired", "slice_unusable",
 	"fetched_ahead", "edge_read", "intake_cut", "order_refused", "summary_audited", "served_from_table", "table_audited",
+	"served_in_bands",
 }
 
 // Counts has a counter for each event. It is safe for concurrent use.
