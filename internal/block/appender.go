@@ -436,8 +436,7 @@ func (c *growingColumn) asOf(rows int, last bool) tableColumn {
 	e := entry{name: []byte(c.name), kind: c.kind, count: c.count, scale: c.scale, base: c.least, span: uint64(c.greatest - c.least)}
 	switch {
 	case c.lexicon != nil:
-		c.lexicon.noted = notesFor(c.lexicon.noted, c.entries, false)
-		out.Dict, out.MaxCode, out.noted = Strings{numberer: c.lexicon.Numberer, numbered: c.entries}, uint64(c.entries-1), c.lexicon.noted
+		out.Dict, out.MaxCode, out.noted = Strings{numberer: c.lexicon.Numberer, numbered: c.entries}, uint64(c.entries-1), c.lexicon.notes(c.entries)
 		e.entries = min(c.entries, c.count) // A header allows no more.
 	case c.kind == String:
 		out.Dict, out.MaxCode = Strings{data: c.strings.Data, bounds: c.bounds}, uint64(c.strings.Len()-1)

@@ -1,6 +1,10 @@
 package block
 
-import "github.com/lanternwatch/shardlog/internal/base/intern"
+import (
+	"sync"
+
+	"github.com/lanternwatch/shardlog/internal/base/intern"
+)
 
 // A Numberer gives strings numbers from zero up, for good. It is safe for concurrent use.
 type Numberer interface {
@@ -15,9 +19,11 @@ type Numberer interface {
 }
 
 // A Lexicon lets the tables of many appenders have a Numberer's numbers for their codes of one field. They then hold
-// none of its strings, and a reader that wants those numbers looks nothing up. It is for the appenders' goroutine.
+// none of its strings, and a reader that wants those numbers looks nothing up. It is safe for concurrent use.
 type Lexicon struct {
 	Numberer Numberer
+
+	mu sync.Mutex
 	// noted has the notes of all of its columns.
 	noted *Column
 	// Of the latest rows, so many brought a new string.
@@ -26,17 +32,36 @@ type Lexicon struct {
 
 // number reports false from when nearly every row has brought a new string, as ids of events do.
 func (l *Lexicon) number(p *columnPart, entries, numbers []uint32) bool {
+	if !l.isOpen() {
+		return false
+	}
+	before := l.Numberer.Len()
+	ok := l.Numberer.NumberStrings(&p.Dict, entries, numbers)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.rows, l.novel = l.rows+len(p.from), l.novel+min(l.Numberer.Len()-before, len(entries))
+	return ok
+}
+
+func (l *Lexicon) isOpen() bool {
 	const sample = 1 << 16
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	if l.rows >= sample {
 		if l.novel > l.rows/4*3 {
 			return false
 		}
 		l.rows, l.novel = l.rows/2, l.novel/2
 	}
-	before := l.Numberer.Len()
-	ok := l.Numberer.NumberStrings(&p.Dict, entries, numbers)
-	l.rows, l.novel = l.rows+len(p.from), l.novel+min(l.Numberer.Len()-before, len(entries))
-	return ok
+	return true
+}
+
+// notes returns the column that keeps those of so many strings.
+func (l *Lexicon) notes(entries int) *Column {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.noted = notesFor(l.noted, entries, false)
+	return l.noted
 }
 
 // Numberer returns the one whose numbers the strings' places are, or nil.

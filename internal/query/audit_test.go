@@ -19,6 +19,7 @@ var auditBugs = []struct{ name, file, correct, wrong string }{
 	{"the early rows are read without the outliers", "views/state/readrows.go", "a.extendEarly(a.outliersIn(times))", "a.extendEarly(addition{})"},
 	{"a new block's early rows are lost", "views/state/intake.go", "err = a.addEarly(p, b)", "_ = b"},
 	{"a segment that is read from blocks owes late rows that it has", "views/state/readrows.go", "read[i].owesFrom = f.lateRows", "read[i].owesFrom = f.firstLate()"},
+	{"a segment is folded for a view whose field it lacks", "views/state/fold.go", "return !s.meet(a.views[v].needs)", "return false"},
 	{"a pane owes late rows that it has", "views/state/flow.go", "From: int(start - t.first)", "From: 0"},
 	{"late rows are lost when their table is dropped", "views/state/late.go", "	if some {", "	if false {"},
 	{"a build leaves out the outliers", "views/build/scan.go", "t != nil && from.first == 0 && err == nil", "false"},

@@ -28,17 +28,19 @@ type advance struct {
 	flow      *state.Advance // nil until the new rows are in
 }
 
-func (s *step) advance(order policy.Step) error {
+// advance takes in a backfill too, unless that is nil.
+func (s *step) advance(backfilled *state.Backfill) error {
 	began, at := time.Now(), s.moment()
 	a := &advance{step: s, room: s.maintainer.room(s.pace.Rate(), at)}
 	s.rankAsLong()
-	if order.Backfill {
-		s.mayInterrupt(s.cancelStep)
-	}
-	if err := a.takeIn(); err != nil {
+	if err := a.takeIn(backfilled); err != nil {
 		return err
 	}
-	if err := a.shapeFlow(order); err != nil {
+	if a.flow.Backfilled > 0 {
+		s.pace.Backfilled()
+		s.counts.Add(tally.Backfilled, a.flow.Backfilled)
+	}
+	if err := a.shapeFlow(); err != nil {
 		return err
 	}
 	if a.flow.LostRowsOf != 0 {
@@ -61,7 +63,7 @@ func (s *step) mayInterrupt(cancel context.CancelCauseFunc) (deleting bool) {
 }
 
 // takeIn moves the draft to the shards' latest snapshots.
-func (a *advance) takeIn() error {
+func (a *advance) takeIn(backfilled *state.Backfill) error {
 	held, delta, err := a.takeSnapshots()
 	old := a.draft.Epoch
 	defer func() {
@@ -82,6 +84,7 @@ func (a *advance) takeIn() error {
 	}
 	a.dropLexicons()
 	in := state.Intake{Director: a, FlowLimits: a.limits.FlowLimits(a.room), Now: time.Now(), Compile: a.compile, Lexicon: a.lexiconOf}
+	in.Backfill = backfilled
 	in.Views, a.views = make([]state.View, len(a.demands)), make([]*policy.View, len(a.demands))
 	for i := range a.demands {
 		d := &a.demands[i]
@@ -162,6 +165,8 @@ func (mt *maintainer) lexiconOf(field string) *block.Lexicon {
 	if d == nil || d.Len() < mt.limits.ManyValues {
 		return nil
 	}
+	mt.lexiconsMu.Lock()
+	defer mt.lexiconsMu.Unlock()
 	if l := mt.lexicons[field]; l == nil || l.Numberer != d {
 		mt.lexicons[field] = &block.Lexicon{Numberer: d}
 	}
@@ -170,6 +175,8 @@ func (mt *maintainer) lexiconOf(field string) *block.Lexicon {
 
 // dropLexicons lets the dictionaries go that the node has replaced, since they may hold deleted values.
 func (mt *maintainer) dropLexicons() {
+	mt.lexiconsMu.Lock()
+	defer mt.lexiconsMu.Unlock()
 	maps.DeleteFunc(mt.lexicons, func(field string, l *block.Lexicon) bool {
 		return l.Numberer != mt.cfg.Scanner.Dictionary(mt.set.dataset, field)
 	})
@@ -216,13 +223,10 @@ func (a *advance) Batch(parts []scan.Part) int {
 }
 
 // shapeFlow closes segments, and reads and drops kept rows. Queries wait for an advance that has deletes, so that one reads nothing more.
-func (a *advance) shapeFlow(order policy.Step) (err error) {
+func (a *advance) shapeFlow() (err error) {
 	f := a.flow
 	if !a.pace.PutsOffFolding(f.Deleted) {
 		err = f.CloseSegments(a.policy.CloseUntil(f.DescribeFlow(), &a.pace, a.room, a.moment()))
-	}
-	if err == nil && !f.Deleted && order.Backfill {
-		err = a.backfill(order.Lacked)
 	}
 	if err == nil {
 		err = f.RetireRows(a.Retire(f.DescribeFlow()))
@@ -233,14 +237,6 @@ func (a *advance) shapeFlow(order policy.Step) (err error) {
 	if err == nil && !f.IsRepairing() {
 		err = a.readEdges()
 	}
-	return err
-}
-
-func (a *advance) backfill(lacked sql.Range) error {
-	a.backfills.Add(1)
-	defer a.backfills.Add(-1)
-	segments, err := a.flow.Backfill(a.policy.Backfill(lacked, a.flow.DescribeFlow(), &a.pace, a.room))
-	a.counts.Add(tally.Backfilled, segments)
 	return err
 }
 

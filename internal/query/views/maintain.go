@@ -35,6 +35,9 @@ type maintainer struct {
 	builders [lanes]builder
 	// rowBytes is what the flow's closed segments are charged for.
 	rowBytes atomic.Int64
+	// lexicons are by field. A backfill uses them too.
+	lexiconsMu sync.Mutex
+	lexicons   map[string]*block.Lexicon
 
 	published
 	private
@@ -73,6 +76,9 @@ type published struct {
 	// announced has blocks whose rows are to be fetched ahead. stopFetching is nil unless that is under way.
 	announced    []scan.Part
 	stopFetching context.CancelFunc
+	// backfilling is the step of the backfill under way, and backfilled what the next advance is to take in. Both may be nil.
+	backfilling *step
+	backfilled  *state.Backfill
 	// remnants are for the slices that have yet to be saved.
 	remnants saved.Remnants
 }
@@ -81,8 +87,9 @@ type published struct {
 type private struct {
 	pace policy.Pace
 	// holds release the snapshots of each epoch.
-	holds    map[*state.Epoch]func()
-	lexicons map[string]*block.Lexicon // by field
+	holds map[*state.Epoch]func()
+	// startBackfill is set from when one has been ordered until it has its goroutine.
+	startBackfill func(context.Context)
 	// searchRows has the size of each repair's next search, by its ID.
 	searchRows  map[uint64]int64
 	conversions map[state.ViewID]conversion
@@ -92,11 +99,12 @@ type private struct {
 func newMaintainer(set *viewSet) *maintainer {
 	m, now := set.manager, time.Now()
 	mt := &maintainer{Manager: m, set: set, woken: make(chan struct{}, 1), cancel: func() {}, began: now}
+	mt.lexicons = map[string]*block.Lexicon{}
 	mt.published = published{
 		byID: map[state.ViewID]*view{}, changes: map[logtypes.Shard][]state.Change{}, recorded: map[logtypes.Shard]logtypes.Position{},
 	}
 	mt.private = private{
-		pace: m.limits.NewPace(rand.Float64(), now), holds: map[*state.Epoch]func(){}, lexicons: map[string]*block.Lexicon{},
+		pace: m.limits.NewPace(rand.Float64(), now), holds: map[*state.Epoch]func(){},
 		searchRows: map[uint64]int64{}, conversions: map[state.ViewID]conversion{},
 	}
 	for lane := range mt.builders {
@@ -189,6 +197,9 @@ func (mt *maintainer) makeWay() {
 			s.cancelStep(errInterrupted)
 		}
 	}
+	if mt.backfilling != nil {
+		mt.backfilling.cancelStep(errInterrupted)
+	}
 	if mt.interrupt != nil && time.Since(mt.interrupted) > policy.InterruptEvery {
 		mt.interrupted = time.Now()
 		mt.interrupt(errInterrupted)
@@ -215,6 +226,10 @@ func (mt *maintainer) run(ctx context.Context) {
 			building.Go(func() { mt.fetchAnnounced(ctx) })
 		}
 		s, work := mt.next()
+		if start := mt.startBackfill; start != nil {
+			mt.startBackfill = nil
+			building.Go(func() { start(ctx) })
+		}
 		pause, woken := mt.limits.Idle(), mt.woken
 		if s == nil {
 			return
@@ -267,12 +282,16 @@ func (mt *maintainer) next() (s *step, work func() error) {
 	if s.from != nil {
 		order = mt.policy.NextStep(mt.status(at), &mt.pace, at)
 	}
+	if order.Backfill {
+		mt.orderBackfill(order.Lacked, at)
+	}
 	guarded := mt.isGuarded()
 	mt.advanceHeld = guarded && (order.AdvanceHeld || order.Kind == policy.Advance)
 	switch {
 	case order.Kind == policy.Advance && !guarded:
 		mt.advancing, mt.advanceBegan, mt.takingDeletes, mt.urgent, mt.backlog = true, at.Now, mt.backlog.Deletes, false, policy.Backlog{}
-		work = func() error { return s.advance(order) }
+		backfilled := mt.backfilled
+		mt.backfilled, work = nil, func() error { return s.advance(backfilled) }
 	case order.Kind == policy.Repair && s.from.IsRepairing():
 		work = s.repair
 	case order.Kind == policy.Tidy:

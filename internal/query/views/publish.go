@@ -152,6 +152,9 @@ func (mt *maintainer) releaseUnused() {
 			states = append(states, s.from)
 		}
 	}
+	if mt.backfilling != nil {
+		states = append(states, mt.backfilling.from)
+	}
 	mt.set.mu.Unlock()
 	for e, release := range mt.holds {
 		if !slices.ContainsFunc(states, func(s *state.State) bool { return s.Epoch == e }) && (current == nil || !current.Searches(e)) {

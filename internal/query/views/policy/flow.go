@@ -216,19 +216,22 @@ func (z *Limits) lackedRows(s Status, p *Pace, at Moment) sql.Range {
 	return gaps[0]
 }
 
-// Backfill implements Policy. It picks as much of the start of the lacked times as one step should read.
+// Backfill implements Policy. It picks as much of the start of the lacked times as should be read at once. A block's
+// rows are in order only by stripes of many seconds, so narrower reads would go through each stripe several times.
 func (z *Limits) Backfill(lacked sql.Range, f meta.Flow, p *Pace, room Room) (times sql.Range, width int64) {
 	width = z.widthFor(p.rate)
 	times = grid.Cell(lacked.Min, width)
-	for n := 1; n < maxNewSegments && times.Max < lacked.Max && f.RowsIn(times, room.rowsAtOnce) < room.rowsAtOnce/4; n++ {
+	for n := 1; n < maxNewSegments && times.Max < lacked.Max && f.RowsIn(times, room.rowsAtOnce) < room.rowsAtOnce; n++ {
 		times.Max += width
 	}
 	for times.Max-lacked.Min > grid.Widths[0] && f.RowsIn(times.Intersect(lacked), 1<<40) > 2*z.stepRows {
 		times.Max = grid.Cell(lacked.Min+(times.Max-lacked.Min)/4, grid.Widths[0]).Max // Events came far faster then.
 	}
-	p.backfillDue = time.Time{} // The rest may follow at once.
 	return times.Intersect(lacked), width
 }
+
+// Backfilled is told that an advance has taken in a backfill. The next may follow at once.
+func (p *Pace) Backfilled() { p.backfillDue = time.Time{} }
 
 // WantsEarlyRows reports whether a flow that lacks the rows which are dated ahead should try to read them now.
 func (z *Limits) WantsEarlyRows(p *Pace, views []*View, now time.Time) bool {

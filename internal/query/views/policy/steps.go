@@ -92,7 +92,7 @@ type Step struct {
 	Kind StepKind
 	// AdvanceHeld says that an advance waits for a careful builder.
 	AdvanceHeld bool
-	// Backfill has an Advance go on to read some of Lacked into the flow.
+	// Backfill has some of Lacked read into the flow, beside the steps.
 	Backfill bool
 	Lacked   sql.Range
 }
@@ -118,9 +118,7 @@ func (z *Limits) NextStep(s Status, p *Pace, at Moment) Step {
 		next.Kind, p.tidied = Tidy, at.Now
 	case !s.Guarded:
 		next.Lacked = z.lackedRows(s, p, at)
-		if !next.Lacked.Empty() {
-			next.Kind, next.Backfill = Advance, true
-		}
+		next.Backfill = !next.Lacked.Empty()
 	}
 	return next
 }

@@ -48,6 +48,8 @@ type Intake struct {
 	Views []View
 	// Prune has the fields and panes dropped that are no longer wanted, even if the views are the same as before.
 	Prune bool
+	// Backfill may be nil.
+	Backfill *Backfill
 	// Now dates the new tables.
 	Now     time.Time
 	Compile func(shard.Predicate) (*sql.Condition, error)
@@ -64,7 +66,10 @@ type Advance struct {
 	Deleted bool
 	// LostRowsOf is the generation of the last table of late rows that took closed segments with it, or zero.
 	LostRowsOf int
-	times      []int64 // scratch
+	// Backfilled counts the segments that it has taken of the Backfill.
+	Backfilled   int
+	expectedRows func(sql.Range) int
+	times        []int64 // scratch
 }
 
 // Advance moves the draft to a new epoch. It hides the flow's rows that new deletes match (hide.go), leaves those in
@@ -75,7 +80,8 @@ func (d *Draft) Advance(delta *Delta, in Intake) (*Advance, error) {
 		return nil, err
 	}
 	d.Epoch = &Epoch{snapshots: delta.snapshots, deletes: delta.old.deletes, flow: delta.old.clone()}
-	a := &Advance{Draft: d, Intake: in, delta: delta, Deleted: deleted != nil}
+	a := &Advance{Draft: d, Intake: in, delta: delta, Deleted: deleted != nil, expectedRows: in.ExpectedRows}
+	a.takeBackfill(in.Backfill)
 	a.setViews()
 	if deleted != nil {
 		inFlow, err := a.hide(deleted)

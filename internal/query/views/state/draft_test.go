@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/lanternwatch/shardlog/internal/engine"
 	"github.com/lanternwatch/shardlog/internal/query/scan"
@@ -84,21 +85,16 @@ func TestADraftRefusesOrdersThatMakeNoSense(t *testing.T) {
 		order func(*Draft) error
 		valid bool
 	}{
-		"a pane":                  {func(d *Draft) error { return insert(d, only, between(50, 99)) }, true},
-		"a pane past the cutoff":  {func(d *Draft) error { return insert(d, only, between(50, 100)) }, false},
-		"a pane below the floor":  {func(d *Draft) error { return insert(d, only, between(9, 99)) }, false},
-		"a pane of no times":      {func(d *Draft) error { return insert(d, only, between(60, 59)) }, false},
-		"a pane for no view":      {func(d *Draft) error { return insert(d, only+1, between(50, 99)) }, false},
-		"a rollup":                {func(d *Draft) error { return rollUp(d, between(10, 29)) }, true},
-		"a rollup over a hole":    {func(d *Draft) error { return rollUp(d, between(10, 49)) }, false},
-		"a rollup of half a pane": {func(d *Draft) error { return rollUp(d, between(10, 25)) }, false},
-		"kept rows past the cutoff": {func(d *Draft) error {
-			_,
-				err := (&Advance{Draft: d}).Backfill(between(90, 100), 10)
-			return err
-		}, false},
-		"segments of no width": {func(d *Draft) error { _, err := (&Advance{Draft: d}).Backfill(between(90, 99), 0); return err },
-			false},
+		"a pane":                     {func(d *Draft) error { return insert(d, only, between(50, 99)) }, true},
+		"a pane past the cutoff":     {func(d *Draft) error { return insert(d, only, between(50, 100)) }, false},
+		"a pane below the floor":     {func(d *Draft) error { return insert(d, only, between(9, 99)) }, false},
+		"a pane of no times":         {func(d *Draft) error { return insert(d, only, between(60, 59)) }, false},
+		"a pane for no view":         {func(d *Draft) error { return insert(d, only+1, between(50, 99)) }, false},
+		"a rollup":                   {func(d *Draft) error { return rollUp(d, between(10, 29)) }, true},
+		"a rollup over a hole":       {func(d *Draft) error { return rollUp(d, between(10, 49)) }, false},
+		"a rollup of half a pane":    {func(d *Draft) error { return rollUp(d, between(10, 25)) }, false},
+		"kept rows past the cutoff":  {func(d *Draft) error { _, err := d.Backfill(between(90, 100), 10, time.Time{}, nil); return err }, false},
+		"segments of no width":       {func(d *Draft) error { _, err := d.Backfill(between(90, 99), 0, time.Time{}, nil); return err }, false},
 		"retiring what is not there": {func(d *Draft) error { return (&Advance{Draft: d}).RetireRows(meta.Retirement{Late: 1}) }, false},
 		"a search for no repair":     {func(d *Draft) error { _, err := d.Search(Search{}); return err }, false},
 	} {

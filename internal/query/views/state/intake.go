@@ -204,7 +204,7 @@ func additionsOf(p scan.Part, sorted []sortedRows) []addition {
 
 func (a *Advance) extend(segments []segment, more []addition) (err error) {
 	for i := 0; i < len(segments) && err == nil; i++ {
-		segments[i].rowTable, err = segments[i].with(more[i], a.fieldsOf(segments[i].fieldsHad), a.ExpectedRows(segments[i].times))
+		segments[i].rowTable, err = segments[i].with(more[i], a.fieldsOf(segments[i].fieldsHad), a.expectedRows(segments[i].times))
 	}
 	return err
 }

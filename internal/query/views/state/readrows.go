@@ -2,7 +2,9 @@ package state
 
 import (
 	"slices"
+	"time"
 
+	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/engine"
 	"github.com/lanternwatch/shardlog/internal/query/scan"
 	"github.com/lanternwatch/shardlog/internal/query/views/grid"
@@ -11,9 +13,31 @@ import (
 
 // This file has the orders that read rows into the flow which no new block brings. They only save queries work.
 
-// Backfill reads a range of times into closed segments of a width, without free text. It returns how many it made.
-func (a *Advance) Backfill(times sql.Range, width int64) (segments int, err error) {
-	return a.readClosed(times, width, a.typical().freeText())
+// A Backfill is closed segments that have been read in one epoch, for the Intake of a later one.
+type Backfill struct {
+	base     *Epoch
+	segments []segment
+}
+
+// Backfill reads a range of times into closed segments of a width, without free text, and leaves the draft as it is. It returns
+// nil if it refuses. now and lexicon are as in an Intake.
+func (d *Draft) Backfill(times sql.Range, width int64, now time.Time, lexicon func(field string) *block.Lexicon) (*Backfill, error) {
+	a := &Advance{Draft: d, Intake: Intake{Now: now, Lexicon: lexicon}}
+	a.expectedRows = func(times sql.Range) int { return int(d.RowsIn(times, block.MaxRows)) }
+	read, err := a.readClosed(times, width, a.typical().freeText())
+	if read == nil {
+		return nil, err
+	}
+	return &Backfill{d.Epoch, read}, nil
+}
+
+// takeBackfill must come before the advance's own deletes. The segments are of no use if others have come since they were read, or
+// if late rows that they lack have been dropped.
+func (a *Advance) takeBackfill(b *Backfill) {
+	if b != nil && b.base.deletes == a.deletes && b.base.lateRows >= a.firstLate() {
+		a.keep(b.segments)
+		a.Backfilled = len(b.segments)
+	}
 }
 
 // ReadEdge reads a range of times into a closed segment, with just the fields of some views.
@@ -24,15 +48,19 @@ func (a *Advance) ReadEdge(times sql.Range, views []ViewID) (segments int, err e
 			return slices.ContainsFunc(a.views[v].needs.fields, reads)
 		})
 	})
-	return a.readClosed(times, grid.Widths[len(grid.Widths)-1], others)
+	read, err := a.readClosed(times, grid.Widths[len(grid.Widths)-1], others)
+	if read != nil {
+		a.keep(read)
+	}
+	return len(read), err
 }
 
-// readClosed has the new segments take the place of any that they overlap. It changes nothing if it fails.
-func (a *Advance) readClosed(times sql.Range, width int64, leftOut []string) (segments int, err error) {
+// readClosed returns nil if it fails or refuses.
+func (a *Advance) readClosed(times sql.Range, width int64, leftOut []string) ([]segment, error) {
 	f := &a.flow
 	if times.Empty() || times.Max > f.cutoff || !canSplit(times, width) {
 		a.refuse()
-		return 0, nil
+		return nil, nil
 	}
 	read, err := a.readSegments(a.Epoch, times, width, leftOut)
 	for i := 0; i < len(read) && err == nil; i++ {
@@ -40,11 +68,16 @@ func (a *Advance) readClosed(times sql.Range, width int64, leftOut []string) (se
 		read[i].rowTable, err = read[i].finished(f.fields)
 	}
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
+	return read, nil
+}
+
+// keep has some neighbouring segments take the place of any that they overlap.
+func (f *flow) keep(read []segment) {
+	times := grid.Hull(read[0].times, read[len(read)-1].times)
 	f.segments = append(slices.DeleteFunc(f.segments, func(s segment) bool { return grid.Overlap(s.times, times) }), read...)
 	slices.SortFunc(f.segments, func(a, b segment) int { return grid.Compare(a.times, b.times) })
-	return len(read), nil
 }
 
 // A few events are dated ahead, and compaction leaves them in hundreds of tiny blocks. Most windows have no end,
