@@ -85,7 +85,8 @@ func BenchmarkNumberStrings(b *testing.B) {
 			texts[j] = fmt.Sprint("user-", octave+r.IntN(octave))
 		}
 		var entries []uint32
-		if lists[i], entries = columnStrings(b, texts); len(entries) > len(all) {
+		lists[i], entries = columnStrings(b, texts)
+		if len(entries) > len(all) {
 			all = entries
 		}
 	}
