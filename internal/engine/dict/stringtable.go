@@ -7,7 +7,6 @@ import (
 	"math/bits"
 
 	"github.com/lanternwatch/shardlog/internal/base/grow"
-	"github.com/lanternwatch/shardlog/internal/base/prefetch"
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/base/wire"
 	"github.com/lanternwatch/shardlog/internal/engine/vector"
@@ -91,6 +90,21 @@ func seek(slots []slot, at uint32, tag slot) uint32 {
 	}
 }
 
+// warm sets homes for a batch of tags, and reads them so that the misses overlap. The sum keeps the compiler from dropping the reads.
+// Hints to prefetch took twice as long on a node, though not in a benchmark (journal/steady-cost.md).
+//
+//go:noinline
+func (t *stringTable) warm(tags []slot, homes []uint32) (sum uint32) {
+	homes = homes[:len(tags)]
+	for i, tag := range tags {
+		homes[i] = t.home(tag)
+	}
+	for slots, i := t.slots, 0; i < len(homes); i++ {
+		sum += slots[homes[i]].id
+	}
+	return sum
+}
+
 // findTags sets ids to the numbers of keys that have the tags, or to NotFound. It takes BatchKeys at most.
 func (t *stringTable) findTags(tags []slot, ids []uint32) {
 	if len(t.slots) == 0 {
@@ -100,10 +114,7 @@ func (t *stringTable) findTags(tags []slot, ids []uint32) {
 		return
 	}
 	var homes [vector.BatchKeys]uint32
-	for i, tag := range tags {
-		homes[i%vector.BatchKeys] = t.home(tag)
-	}
-	prefetch.Each(t.slots, homes[:len(tags)])
+	t.warm(tags, homes[:len(tags)])
 	var further [vector.BatchKeys]uint8
 	for _, i := range findInBuckets(t.slots, tags, &homes, ids, &further) {
 		ids[i] = t.slots[seek(t.slots, homes[i]+bucketSlots, tags[i])].id - 1
