@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/lanternwatch/shardlog/internal/admit/sched"
+	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/dataset"
 	"github.com/lanternwatch/shardlog/internal/query/views/policy"
 	"github.com/lanternwatch/shardlog/internal/query/views/tally"
@@ -25,6 +26,8 @@ type loneStage struct {
 	*flowStage
 	policy policy.Policy
 	stop   func()
+	// readsFrom is the node's way to the blobs.
+	readsFrom blob.Store
 	// past sums the events of the nodes that have been stopped.
 	past [tally.NumEvents]int64
 }
@@ -32,6 +35,7 @@ type loneStage struct {
 func newLoneStage(t *testing.T, seed uint64) *loneStage {
 	s := &loneStage{flowStage: &flowStage{stage: newStageOf(t, 0, seed)}, stop: func() {}}
 	s.widen, s.erasers = widen, map[string]func(event) bool{}
+	s.readsFrom = s.blobs
 	t.Cleanup(func() { s.stop() })
 	return s
 }
@@ -41,7 +45,7 @@ func (s *loneStage) restart() {
 	s.stop()
 	logger, transport := slog.New(errorLog{s.TB}), rpc.Config{Cluster: "test", Secret: "secret"}
 	cfg := Config{
-		Name: "query", Members: []Member{{Name: "query"}}, Shards: int(s.layout.Shards), Log: s.log, Blobs: s.blobs, Hurry: true,
+		Name: "query", Members: []Member{{Name: "query"}}, Shards: int(s.layout.Shards), Log: s.log, Blobs: s.readsFrom, Hurry: true,
 		Server: rpc.NewServer(transport, logger), Peers: rpc.NewPool(transport), viewPolicy: s.policy,
 		Now: func() time.Time { return time.Unix(0, s.clock.Load()) },
 	}
