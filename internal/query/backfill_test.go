@@ -94,8 +94,11 @@ func TestABackfillThatIsOvertakenGivesThePlainAnswer(t *testing.T) {
 				if s.count(tally.Advanced) == advanced || s.count(tally.Backfilled) > 0 {
 					t.Fatal("the backfill was not overtaken")
 				}
-				time.Sleep(time.Second)
-				s.compare("SELECT count(DISTINCT who), sum(v) FROM d WHERE time < " + stamp(from+20*second))
+				for range 4 { // It gets a view, which is folded from the kept rows.
+					time.Sleep(time.Second)
+					s.clock.Add(1)
+					s.compare("SELECT count(DISTINCT who), sum(v), count(*) FROM d WHERE time < " + stamp(from+20*second))
+				}
 				if taken := s.count(tally.Backfilled) > 0; taken == (c.deletes || c.dropsLateRows) {
 					t.Errorf("the backfill was taken in: %t", taken)
 				}
