@@ -141,7 +141,7 @@ func (f *follower) isAt(pos logtypes.Position) bool {
 }
 
 func (f *follower) pull(catalog *shard.Catalog, after logtypes.Position) {
-	defer f.reader.pulling.take()()
+	defer f.reader.pulling.Take(f.reader.ctx)()
 	if !f.isAt(after) {
 		return
 	}

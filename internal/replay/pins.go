@@ -100,7 +100,7 @@ func (r *Reader) movePins() {
 				r.notePin(f)
 				continue
 			}
-			leave := r.pinning.take()
+			leave := r.pinning.Take(r.ctx)
 			r.work.Go(func() {
 				defer leave()
 				defer f.pinning.Store(false)

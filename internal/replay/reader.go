@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/lanternwatch/shardlog/internal/admit/limit"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/log"
@@ -27,20 +28,8 @@ import (
 // maxCalls bounds the shards that are starting, and those that are pinning.
 const maxCalls = 256
 
-// places bounds calls to the logs. A call keeps its place for placeLasts at most, so logs that are down do not hold up the rest.
-type places chan struct{}
-
+// placeLasts is how long a call to a log counts against those bounds.
 const placeLasts = time.Second
-
-func (p places) take() (leave func()) {
-	p <- struct{}{}
-	free := sync.OnceFunc(func() { <-p })
-	timer := time.AfterFunc(placeLasts, free)
-	return func() {
-		timer.Stop()
-		free()
-	}
-}
 
 // Config is what a Reader needs.
 type Config struct {
@@ -73,7 +62,7 @@ type Reader struct {
 	work             sync.WaitGroup
 	starting         chan struct{}
 	catchingUp       *semaphore.Weighted
-	pulling, pinning places
+	pulling, pinning limit.Places
 
 	replayed    prometheus.Counter
 	restarts    *prometheus.CounterVec
@@ -95,7 +84,7 @@ func New(cfg Config) *Reader {
 	metrics := promauto.With(cfg.Metrics)
 	r := &Reader{
 		cfg: cfg, starting: make(chan struct{}, maxCalls), catchingUp: semaphore.NewWeighted(maxCatchingUp),
-		pulling: make(places, maxPulls), pinning: make(places, maxCalls),
+		pulling: limit.NewPlaces(maxPulls, placeLasts), pinning: limit.NewPlaces(maxCalls, placeLasts),
 		followers: map[logtypes.Shard]*follower{}, pinsDue: map[*follower]struct{}{},
 		replayed: metrics.NewCounter(prometheus.CounterOpts{
 			Name: "shardlog_replayed_records_total", Help: "Log records replayed."}),

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/lanternwatch/shardlog/internal/admit/budget"
+	"github.com/lanternwatch/shardlog/internal/admit/limit"
 	"github.com/lanternwatch/shardlog/internal/admit/sched"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/blob"
@@ -59,6 +60,7 @@ type Leaf struct {
 	holds               holds
 	confirmed           *memo.Map[roundShard, logtypes.Position]
 	confirmations       sync.Map // of *confirmations, by shard
+	wide                limit.Places
 
 	mu sync.Mutex
 	// asked has the shards being followed, and when each was last asked for.
@@ -69,7 +71,7 @@ type Leaf struct {
 func New(cfg Config, logger *slog.Logger) *Leaf {
 	return &Leaf{
 		cfg: cfg, logger: logger, complain: rate.Sometimes{Interval: time.Second}, asked: map[logtypes.Shard]time.Time{},
-		confirmed: memo.New[roundShard, logtypes.Position](maxConfirmed),
+		confirmed: memo.New[roundShard, logtypes.Position](maxConfirmed), wide: limit.NewPlaces(wideAttempts, widePlaceLasts),
 	}
 }
 

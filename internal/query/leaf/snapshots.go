@@ -21,6 +21,13 @@ const retryPause = 50 * time.Millisecond
 // maxConfirmed bounds the positions that are kept for rounds.
 const maxConfirmed = 1 << 14
 
+// A request's first narrowShards are asked for at once. All requests' further ones take turns, wideAttempts at a time.
+// Otherwise a few queries over thousands of shards would put seconds of calls ahead of every other tenant's one.
+const (
+	narrowShards, wideAttempts = 16, 256
+	widePlaceLasts             = 100 * time.Millisecond
+)
+
 type roundShard struct {
 	round uint64
 	shard logtypes.Shard
@@ -39,8 +46,8 @@ type attempt struct {
 	err      error
 }
 
-// snapshots takes a fresh snapshot of each shard, or fails it. All are asked for
-// at once, so that they share the log's quorum rounds.
+// snapshots takes a fresh snapshot of each shard, or fails it. Many are asked for
+// at once, so that they share the log's frames.
 //
 // The timeout runs from the last sign of progress. A node with thousands of shards
 // to load, or a long log to replay, is slow but need not refuse. Nor need one that
@@ -56,12 +63,11 @@ func (v *visit) snapshots(ctx context.Context, shards []logtypes.Shard, round ui
 	attempts, done := make([]attempt, len(shards)), make(chan struct{}, len(shards))
 	for i, s := range shards {
 		attempts[i].roundShard = roundShard{round, s}
-		go func() {
-			grow.Stack()
-			v.take(waiting, &attempts[i])
-			done <- struct{}{}
-		}()
 	}
+	v.beginEach(waiting, len(attempts), func(i int) {
+		v.take(waiting, &attempts[i])
+		done <- struct{}{}
+	})
 	step := max(v.req.ReadTimeout/32, time.Millisecond)
 	watch := time.NewTimer(step)
 	defer watch.Stop()
@@ -95,6 +101,27 @@ func (v *visit) snapshots(ctx context.Context, shards []logtypes.Shard, round ui
 	}
 	v.noteHome(snapshots)
 	return snapshots, context.Cause(ctx)
+}
+
+// beginEach has attempt called with each number below count, in the background. Once ctx has ended, the rest wait for no turn.
+func (l *Leaf) beginEach(ctx context.Context, count int, attempt func(int)) {
+	begin := func(i int, leave func()) {
+		go func() {
+			defer leave()
+			grow.Stack()
+			attempt(i)
+		}()
+	}
+	for i := range min(count, narrowShards) {
+		begin(i, func() {})
+	}
+	if count > narrowShards {
+		go func() {
+			for i := narrowShards; i < count; i++ {
+				begin(i, l.wide.Take(ctx))
+			}
+		}()
+	}
 }
 
 func endsWithin(ctx context.Context, d time.Duration) bool {
