@@ -49,3 +49,36 @@ func TestArithmeticOnIntegersAgreesWithReference(t *testing.T) {
 		}
 	}
 }
+
+// Each block has one value of a, or none, and some have a second.
+func TestABlockOfOneValueAgreesWithReference(t *testing.T) {
+	rng := rand.New(rand.NewPCG(7, 19))
+	for range 200 {
+		var events []block.Row
+		var blocks []Block
+		for range 1 + rng.IntN(4) {
+			values := []any{nil, 0, 3, -3, 2.5, math.MaxInt64, "text"}
+			rows, usual := make([]block.Row, 1+rng.IntN(40)), pick(rng, values...)
+			for i := range rows {
+				rows[i] = block.Row{Time: epoch + 1000*rng.Int64N(2), Fields: map[string]any{"g": rng.IntN(2)}}
+				a := usual
+				if rng.IntN(60) == 0 {
+					a = pick(rng, values...)
+				}
+				if a != nil {
+					rows[i].Fields["a"] = a
+				}
+			}
+			events, blocks = slices.Concat(events, rows), append(blocks, blockOf(t, rows...))
+		}
+		text := fmt.Sprintf("SELECT min(%[1]s), max(%[1]s), sum(%[1]s), avg(%[1]s) FILTER (WHERE g = 1) FROM e %[2]s",
+			pick(rng, "a * 7", "a * 1.5", "a / 2", "coalesce(a, 1)", "a * extract(microseconds FROM time)", "a + g"), pick(rng, "", "", "GROUP BY g ORDER BY g"))
+		ref := reference{plan: planOf(t, text)}
+		want := ref.answer(events, nil)
+		got, err := run(t, rng, ref.plan, blocks, Shape{}, map[string]*Dictionary{})
+		if err != nil {
+			t.Fatalf("%s: %v", text, err)
+		}
+		compareAnswers(t, text, &ref, got, want)
+	}
+}

@@ -221,6 +221,14 @@ func (a *summer) addValue(g uint32, v value.Value) bool {
 	return true
 }
 
+func (a *summer) addRepeated(g uint32, v value.Value, rows uint64) bool {
+	isInt := v == value.Int(v.Int())
+	if isInt {
+		a.sums.AddIntTimes(g, v.Int(), rows)
+	}
+	return isInt
+}
+
 func (a *summer) addColumn(s *vector.Scanner, l vector.Located, groups []uint32) bool {
 	g, sole := s.SoleGroup(groups)
 	c := l.Column
@@ -341,6 +349,11 @@ func (a *extreme) Size() int { return len(a.best)*(value.Null.Size()+9) + 8*len(
 
 func (a *extreme) addValue(g uint32, v value.Value) bool {
 	a.addRows(g, v, 1)
+	return true
+}
+
+func (a *extreme) addRepeated(g uint32, v value.Value, rows uint64) bool {
+	a.addRows(g, v, rows)
 	return true
 }
 

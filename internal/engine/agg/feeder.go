@@ -82,6 +82,7 @@ func (f *feeder) Add(s *vector.Scanner, rows vector.Selection, groupOf *vector.P
 		}
 	}
 	switch {
+	case f.giveOnce(s, rows, groupOf):
 	case f.isFormula && f.hasNumerics:
 		f.giveByType(s, rows, groupOf)
 	case f.isFormula:
@@ -89,6 +90,25 @@ func (f *feeder) Add(s *vector.Scanner, rows vector.Selection, groupOf *vector.P
 	default:
 		f.giveEvaluated(s, rows, groupOf)
 	}
+}
+
+// A repeatCollector may take a number for many rows at once, or else reports that it has not.
+type repeatCollector interface {
+	addRepeated(g uint32, v value.Value, rows uint64) bool
+}
+
+// giveOnce is for rows of one group that all come to the same number. It reports whether they do.
+func (f *feeder) giveOnce(s *vector.Scanner, rows vector.Selection, groupOf *vector.PerRow) bool {
+	c, ok := f.collector.(repeatCollector)
+	if !ok || !s.AreConstant(f.agg.Arg.Slots) {
+		return false
+	}
+	g, sole := s.SoleGroup(s.GroupsOf(groupOf, rows))
+	if !sole {
+		return false
+	}
+	v := f.agg.Input(s.Eval(f.agg.Arg, rows[0]))
+	return v.IsNumber() && c.addRepeated(g, v, uint64(len(rows)))
 }
 
 // giveByType is for a formula that is a numeric for some rows, and may be a double precision for others.

@@ -136,6 +136,17 @@ func (m *Memo) countSignatures(s *Scanner) (n uint64, ok bool) {
 	return n, n < math.MaxUint32 && !m.exactTime
 }
 
+// AreConstant reports whether each of some loaded slots is the same in all of the block's rows, as a sampling rate often is.
+func (s *Scanner) AreConstant(slots []int) bool {
+	varies := func(c *block.Column) bool {
+		return c.Present != nil || c.MaxCode > 0 || c.Direct || c.Floats != nil || c.Kind == block.Time
+	}
+	return !slices.ContainsFunc(slots, func(slot int) bool {
+		f := &s.Fields[slot]
+		return f.derived != nil || slices.ContainsFunc(f.Parts(), varies)
+	})
+}
+
 // BucketsIn returns how many of a grid's buckets a span of times touches.
 func BucketsIn(grid sql.Grid, span sql.Range) uint64 {
 	return uint64(span.Max-grid.Floor(span.Min))/uint64(grid.Width) + 1
