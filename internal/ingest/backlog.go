@@ -24,9 +24,9 @@ const (
 	overloadedAge = 12 * time.Second
 	calmAge       = 2 * time.Minute
 	// A compactor lets a busy stream's blocks gather for 30 s more, on purpose, which adds
-	// gatheringAge to their mean. A shard with under busyRows waiting has no such stream.
-	gatheringAge = 15 * time.Second
-	busyRows     = 16_000
+	// gatheringAge to their mean. So it does a thin stream's. A shard with from thinRows to busyRows waiting has neither.
+	gatheringAge       = 15 * time.Second
+	thinRows, busyRows = 4096, 16_000
 	// With each halvingAge more, a processor works half as much of its time, down to leastShare.
 	halvingAge = 8 * time.Second
 	leastShare = 1.0 / 8
@@ -83,7 +83,7 @@ func (b *backlog) sample(ctx context.Context, log shard.Inspector) {
 		if !slices.ContainsFunc(q.Readers, alive) {
 			q.FreshAge = 0 // holding back would not help a compactor that is dead
 		}
-		if q.FreshRows >= busyRows {
+		if q.FreshRows >= busyRows || q.FreshRows < thinRows {
 			q.FreshAge = max(q.FreshAge-gatheringAge, 0)
 		}
 		ages = append(ages, min(q.FreshAge, mostAge))

@@ -2,8 +2,13 @@
 
 package launch
 
-import "syscall"
+import (
+	"os/exec"
+	"syscall"
+)
 
 // childAttributes leaves a node in its supervisor's process group. Only Linux
 // can tie a child's life to its parent's.
 func childAttributes() *syscall.SysProcAttr { return nil }
+
+func startWithSlack(cmd *exec.Cmd) error { return cmd.Start() }

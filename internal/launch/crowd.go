@@ -31,3 +31,9 @@ func shareCores(nodes int) []string {
 func giveWay(pid int) {
 	_ = syscall.Setpriority(syscall.PRIO_PGRP, pid, crowdNice) // if not, it runs as it is
 }
+
+// isCrowd reports whether a machine's nodes are so many that waking up is much of their work.
+func isCrowd(nodes int) bool {
+	const leastNodes, nodesPerCore = 48, 4
+	return nodes >= leastNodes && nodes > nodesPerCore*runtime.GOMAXPROCS(0)
+}

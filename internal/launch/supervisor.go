@@ -41,7 +41,9 @@ type process struct {
 	peers int
 	// meek is set if they are a crowd for each storage node here.
 	meek bool
-	pid  atomic.Int64
+	// inCrowd is isCrowd of all the nodes here.
+	inCrowd bool
+	pid     atomic.Int64
 	// exits counts how often it has ended.
 	exits atomic.Int64
 }
@@ -89,6 +91,7 @@ func supervise(nodes []cluster.Node, clusterPath, logDir string, extraArgs []str
 		p := &process{
 			peers:   counts[n.Role],
 			meek:    !n.Role.Stores() && counts[n.Role] > crowd*max(1, counts[cluster.Log]+counts[cluster.Blob]),
+			inCrowd: isCrowd(len(nodes)),
 			node:    n,
 			command: append([]string{binary, string(n.Role), "--cluster", clusterPath, "--node", n.Name}, extraArgs...),
 			logPath: filepath.Join(logDir, n.Name+".log"),
@@ -195,7 +198,11 @@ func (p *process) start(ctx context.Context) (*exec.Cmd, error) {
 	cmd.SysProcAttr = childAttributes()
 	cmd.WaitDelay = stopGrace
 	cmd.Cancel = func() error { return wakeWith(cmd.Process, os.Interrupt) }
-	if err := cmd.Start(); err != nil {
+	start := (*exec.Cmd).Start
+	if p.inCrowd {
+		start = startWithSlack
+	}
+	if err := start(cmd); err != nil {
 		return nil, err
 	}
 	p.pid.Store(int64(cmd.Process.Pid))

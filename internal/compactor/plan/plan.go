@@ -26,6 +26,8 @@ const (
 	// A busy stream's fresh blocks stop gathering once they have gatherRows, or number gatherBlocks.
 	gatherRows   = MaxRows / 4
 	gatherBlocks = 512
+	// A thin stream's stop once they have thinRows, or number thinBlocks.
+	thinRows, thinBlocks = 4096, 64
 
 	maxInputs     = 2048
 	maxInputBytes = 96 << 20
@@ -44,6 +46,8 @@ type Policy struct {
 	Fresh time.Duration
 	// Gather is how long they may gather instead, if they would then make a block that is kept.
 	Gather time.Duration
+	// Thin is how long they may gather if they are few and tiny. A merge has a fixed cost of some milliseconds over all nodes.
+	Thin time.Duration
 	// Quiet is how long a first-tier group waits for more blocks before it is
 	// merged as it is. Each later tier waits Slower times as long.
 	Quiet  time.Duration
@@ -68,7 +72,7 @@ type Policy struct {
 
 // Default suits production, and Hurry suits tests.
 var (
-	Default = Policy{Fresh: 10 * time.Second, Gather: 40 * time.Second, Quiet: time.Minute, Slower: 20, Erase: 90 * day, EraseExpired: time.Hour, Search: dataset.DefaultSearch,
+	Default = Policy{Fresh: 10 * time.Second, Gather: 40 * time.Second, Thin: 25 * time.Second, Quiet: time.Minute, Slower: 20, Erase: 90 * day, EraseExpired: time.Hour, Search: dataset.DefaultSearch,
 		ClusterRows: KeepRows / 2, KeysLife: time.Hour, Summaries: DefaultSummaries,
 		Regroup: RegroupPolicy{Cell: time.Hour, Age: 70 * time.Minute, BucketRows: KeepRows, Gap: 10 * time.Second, Seen: 8, Expected: 100}}
 	Hurry = Policy{Fresh: 2 * time.Second, Gather: 3 * time.Second, Quiet: 4 * time.Second, Slower: 2, Erase: 2 * time.Second, EraseExpired: 5 * time.Second, Search: dataset.HurriedSearch,
@@ -195,11 +199,23 @@ func (p Policy) appendFresh(jobs []Job, fresh []*shard.Block) []Job {
 		case fresh[0].IsSamples():
 			job.Due = min(job.Due, freshSamplesDue(job.Inputs))
 		default:
-			job.Due = max(job.Due, p.gatheredAt(job.Inputs, spread))
+			job.Due = max(job.Due, p.gatheredAt(job.Inputs, spread), p.thickAt(job.Inputs, spread))
 		}
 		jobs, fresh = append(jobs, job), fresh[n:]
 	}
 	return jobs
+}
+
+// thickAt returns when a thin stream's fresh blocks are worth a merge.
+func (p Policy) thickAt(fresh []*shard.Block, spread time.Duration) logtypes.Time {
+	due, rows := fresh[0].Added.Add(p.Thin+spread), uint64(0)
+	for i, b := range fresh {
+		rows += uint64(b.Rows)
+		if rows >= thinRows || i+1 >= thinBlocks {
+			return min(b.Added, due)
+		}
+	}
+	return due
 }
 
 // gatheredAt returns when a busy stream's fresh blocks have gathered enough. It returns

@@ -100,6 +100,21 @@ func TestSustainedIngestStaysLevel(t *testing.T) {
 	}
 }
 
+func TestAThinStreamsBlocksGatherUntilTheyAreWorthAMerge(t *testing.T) {
+	for _, c := range []struct {
+		rows       uint32
+		every, due time.Duration
+	}{{20, time.Second, Default.Thin}, {5, 250 * time.Millisecond, 63 * 250 * time.Millisecond}, {500, time.Second, Default.Fresh}} {
+		var d shard.Dataset
+		for i := range 100 {
+			d.Blocks = append(d.Blocks, &shard.Block{ID: shard.BlockID(1 + i), Added: start.Add(c.every * time.Duration(i)), Upload: shard.Upload{Rows: c.rows}})
+		}
+		if jobs := Default.Jobs(&d, start, func(shard.BlockID) bool { return false }); jobs[0].Due != start.Add(c.due) {
+			t.Errorf("blocks of %d rows every %v are merged after %v", c.rows, c.every, time.Duration(jobs[0].Due-start))
+		}
+	}
+}
+
 func TestHistoryIsNotTakenForLate(t *testing.T) {
 	rng := rand.New(rand.NewPCG(2, 2))
 	times := make([]int64, 10_000)
