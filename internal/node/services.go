@@ -87,7 +87,7 @@ func logCluster(file *cluster.File) log.Cluster {
 // connectLog is for every role, since all of them follow the control log.
 func (n *node) connectLog() {
 	cfg := logclient.Config{Cluster: logCluster(n.file), RPC: n.rpc(), Rest: followRest, Crowd: len(n.file.Nodes)}
-	cfg.ControlApart = n.self.Role == cluster.Ingest || n.self.Role == cluster.Query // which check tokens
+	cfg.ControlApart = !n.self.Role.Stores() // They check tokens, or follow thousands of shards. A late answer has them borrow the whole state.
 	if n.file.Hurry {
 		cfg.Rest = hurriedFollowRest
 	}

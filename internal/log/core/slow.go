@@ -3,6 +3,8 @@ package core
 import (
 	"slices"
 	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 )
 
 // Every append and read of a log waits for its sequencer, but only for the faster of its followers. So a
@@ -17,6 +19,9 @@ const (
 	slowFactor = 4
 	// slowReports is how many reports in a row must be slow, so that one hiccup moves nothing.
 	slowReports = 4
+	// A node that commits busyControl records of the control log between two reports is late for sending them to every process.
+	// Whichever node took that log over would be as late, and each would hand all of its logs on in turn.
+	busyControl = 20
 )
 
 // DelayInterval is how often to call Node.ReportDelay.
@@ -28,6 +33,8 @@ type slowness struct {
 	// until is when it takes logs back. Giving them up may be just what made it faster, so that is not at once.
 	until    Ticks
 	cordoned bool
+	// control is the control log's commit point at the last report.
+	control logtypes.Position
 }
 
 // ReportDelay tells the node how long its work has lately waited for a processor and for the disk.
@@ -35,7 +42,7 @@ type slowness struct {
 func (n *Node) ReportDelay(delay time.Duration) {
 	delay += n.shortestRoundTrip()
 	n.self.delay = delay
-	if delay < slowDelay || !n.slowerThanPeers() {
+	if n.ordersBusyControl() || delay < slowDelay || !n.slowerThanPeers() {
 		n.slowness.reports = 0
 		return
 	}
@@ -49,6 +56,17 @@ func (n *Node) ReportDelay(delay time.Duration) {
 		n.checkHealth()
 	}
 	n.shedLogs() // A starved node misses ticks, so its sweep would take too long to come round.
+}
+
+// ordersBusyControl is called once for each report.
+func (n *Node) ordersBusyControl() bool {
+	slot, _ := n.slotOf(logtypes.Control)
+	r, before := n.replicas[slot], n.slowness.control
+	if r == nil {
+		return false
+	}
+	n.slowness.control = r.commit.pos
+	return r.seq != nil && r.commit.pos >= before+busyControl
 }
 
 // SetCordoned has the node act as a slow one does, or ends that. It returns how many logs

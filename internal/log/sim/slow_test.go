@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/log/core"
+	"github.com/lanternwatch/shardlog/internal/log/protocol"
 )
 
 // reportDelays has every running node report a delay at each interval, for good.
@@ -87,6 +88,41 @@ func testSlowNode(t *testing.T, diskLag, networkLag time.Duration) {
 		if err != nil {
 			t.Errorf("seed %d: %v", seed, err)
 		}
+	}
+}
+
+// While thousands of tenants are made, whichever node orders the control log is late.
+func TestABusyControlLogMovesNoLogs(t *testing.T) {
+	w := &world{rng: rand.New(rand.NewPCG(1, 0)), tuning: core.DefaultTuning(false)}
+	w.cluster.Shards, w.cluster.Replicas, w.weather = 12, 3, weather{latency: ms, diskLatency: 2 * ms}
+	err := w.catch(func() {
+		w.populate(3, 3)
+		for _, h := range w.hosts {
+			w.boot(h)
+		}
+		s, control := script{world: w}, w.logs[0]
+		s.runFor(10 * time.Second)
+		before := s.elections()
+		w.reportDelays(func(h *host) time.Duration {
+			if h == control.sequencer {
+				return 200 * ms
+			}
+			return ms
+		})
+		for range 500 {
+			s.call(control.sequencer, control, protocol.Request{Op: protocol.OpAppend}, nil)
+			s.runFor(10 * ms)
+		}
+		if more := s.elections() - before; more > 0 {
+			w.failf("there were %d elections", more)
+		}
+		s.runFor(4 * time.Second)
+		if s.elections() == before {
+			w.failf("a node that is late beside a quiet control log has kept its logs")
+		}
+	})
+	if err != nil {
+		t.Error(err)
 	}
 }
 
