@@ -41,13 +41,16 @@ func TestUpgradesFromTheLastReleaseAndBack(t *testing.T) {
 	if err := f.finalize(current); !strings.Contains(fmt.Sprint(err), "still run an older build") {
 		t.Fatalf("finalizing with one host upgraded: %v", err)
 	}
+	f.tryMetrics(false)
 	roll(current, version.Latest(), f.hosts[1:]...)
+	f.tryMetrics(false)
 	roll(released, releaseVersion, f.hosts...)
 	f.rollAmidKills(l, current, version.Latest())
 	f.wantVersion(releaseVersion)
 
 	harness.Eventually(t, "the upgrade is finalized", func() error { return f.finalize(current) })
 	f.wantVersion(version.Latest())
+	f.tryMetrics(true)
 	calls.visitHosts()
 	f.stops[f.hosts[0]]()
 	f.wantNoStart(released, "host", "--host", f.hosts[0])
