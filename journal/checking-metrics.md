@@ -6,7 +6,7 @@ The first trial ran a local engine over the cluster's rows. That checks storage,
 
 Some cases need what the cluster lacks. A list of them would go stale, and leaving out whatever the cluster refuses would let it choose its own test. So each case first runs on two local engines: the suite's, and one with only float samples and the cluster's flags. It is left out just if they differ.
 
-With Prometheus 0.315.1, **1,349 cases run and pass, and 894 are left out.** Of those, 23 are in the file on start timestamps and 8 in that on dropping names late, both of which are flags that Prometheus has off. The others meet native histograms, as far as a sample of them showed. The run takes about 22 CPU-seconds.
+With Prometheus 0.315.1, **1,374 cases run and pass, and 869 are left out.** Those need native histograms, or, in 23 cases, start timestamps. The cluster refuses both by name. The 25 cases that need names to be dropped late were once left out too, and now ask for that with `enable_feature`.
 
 ## A real Prometheus
 
@@ -15,6 +15,10 @@ It scrapes counters that reset, series that go stale, and NaN and the infinities
 The test first failed on crowded cores, with samples missing. It had set `--storage.remote.flush-deadline` to 0, for a quick stop. But that deadline also holds when Prometheus falls behind and reshards: in eight runs of eight its log said "Failed to flush all samples", so it had dropped them unsent. The deadline is now long, and the faults and comparisons are the same.
 
 CI uses Debian's 2.42, so the queries avoid `rate` and short windows, whose meaning changed in version 3. conda-forge had only 2.34. Remote write 2 was checked once with 3.15, built from its Go module with `-tags remove_all_sd`, through `SHARDLOG_PROMETHEUS`.
+
+## Mixed versions
+
+`TestUpgradesFromTheLastReleaseAndBack` sends a sample, a rule and a query through each host. With one host upgraded, a write gets 404 or 503, by the node that it reaches, and a rule 400. With all upgraded they get 503 and 409, and after `finalize` both are taken. Prometheus drops a request on 404, so senders should begin after the upgrade.
 
 ## The fault checker
 
@@ -27,6 +31,8 @@ The feature `samples` sends each scrape again at any time, by any of three proto
 | The lesser of two values wins | Yes |
 | A range query keeps steps of which it has new blocks | Yes |
 | A range query keeps the steps of deleted samples | Yes |
+| A query recalls another series' labels | Yes |
+| An instant query stops at the first block that has a series | Yes |
 | PromQL takes a missing shard to be empty | **No.** With three log nodes, a cut takes the home shard along with the others |
 
 The last has a test of its own in `test/alerts`, with one copy of each log.

@@ -35,7 +35,7 @@ A third run took 2,745 ms with every step, and 703 at a refresh. With 150,000 se
 
 So a first showing costs what Prometheus's does, and a refresh a third to a sixth. The smallest queries are slower: they ask the log, and a refresh first fetches the blocks that have come since.
 
-What is left of a refresh goes by the series and not by the step: about 7 µs for each, to read its last five minutes from a dozen blocks, build its labels and sort it. Sorting by the bytes that differ took that sort from 1.2 to 0.4 µs. Keeping a selector's sorted series between runs is the next step, and would help rules too.
+What is left of a refresh goes by the series and not by the step: about 7 µs for each, to read its last five minutes from a dozen blocks, build its labels and sort it. Sorting by the bytes that differ took that sort from 1.2 to 0.4 µs. A selector's sorted series are now kept between runs, which [saves about a third of that](runs/metrics-beside-prometheus.md).
 
 Listing metric names read every block whole, and took 490 ms. It now reads one dictionary of each, and keeps that.
 

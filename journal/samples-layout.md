@@ -28,8 +28,22 @@ A million series need hundreds of millions of rows before they are long, and a m
 
 Two things that I had not foreseen:
 
-- **Autoscaling undid it.** A quick backfill grew the dataset to many partitions, and requests go to shards at random. After 30 minutes a block's series had 1.8 samples, and a sample took 10 bytes. With 20 samples counted as one event, the same run gave 2.1. Past two million samples a second the problem returns, and requests would have to be divided by key.
+- **Autoscaling undid it.** A quick backfill grew the dataset to many partitions, and requests go to shards at random. After 30 minutes a block's series had 1.8 samples, and a sample took 10 bytes. With 20 samples counted as one event, the same run gave 2.1. Past two million samples a second the dataset [still gains partitions](#partitions).
 - **Fresh blocks were most of a small query.** Each has all metrics, and is in no processor's cache. One pod's memory took 14 to 29 ms over the hundreds that had gathered. Merging them at 96, an index of names in each table and one partition together gave 2 ms. I did not measure the three apart. Merging earlier costs each sample one more rewrite.
+
+## Partitions
+
+A request without a key went to any partition, so each had a part of every series.
+
+| Option | |
+| --- | --- |
+| Divide each request by series | A request would no longer be saved whole, nor have one receipt. It would also become as many blocks as there are partitions, and a third of a sample's cost goes by the block |
+| Route by connection or address | Proxies and the Collector hide the sender, and one large sender would fill one partition |
+| **Route by the MinHash of the request's series** | Chosen. It changes no format, and nothing rests on it but size |
+
+A sender's queue goes round its series in a steady order, and cuts its requests in other places each time. Requests that overlap mostly share their least hash. In `TestASeriesKeepsToFewPartitions` a series is in 2.2 to 2.4 of 64 partitions, where chance gives 11. With eight partitions `bench/metrics` took 3.4 bytes a sample in place of 8.1, and ingest 0.98 µs in place of 0.85. Its requests drift less than a real sender's, so expect a smaller gain.
+
+A retry would always meet the same shard, even one that is down. So after a failure a node routes the dataset's requests by chance for 30 s.
 
 ## Repeats
 
