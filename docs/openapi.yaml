@@ -234,7 +234,11 @@ paths:
       summary: Run SQL (query)
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Query"}}}}
       responses:
-        "200": {description: Exact for its positions, content: {application/json: {schema: {$ref: "#/components/schemas/Answer"}}}}
+        "200":
+          description: Exact for its positions. With instalments it may be lines, of which each is an Instalment, but the last an Answer or an Error
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Answer"}}
+            application/x-ndjson: {schema: {oneOf: [{$ref: "#/components/schemas/Instalment"}, {$ref: "#/components/schemas/Answer"}, {$ref: "#/components/schemas/Error"}]}}
         default: {$ref: "#/components/responses/Error"}
   /v1/export:
     post:
@@ -957,6 +961,14 @@ components:
         priority: {type: string, enum: [normal, alert], default: normal, description: "With alert, the query goes first as a rule does, within the limit alert_queries_per_minute"}
         until_now: {type: boolean, default: false, description: Leaves out events whose time is after now()}
         weighted: {type: boolean, default: true, description: "If false, each event counts once in a dataset that has a weight"}
+        instalments: {type: boolean, default: false, description: "Accepts answers for the newest events before the whole one. Not with the priority alert"}
+    Instalment:
+      type: object
+      description: The answer for the events from since on, at the positions of the whole answer
+      required: [since, instalment]
+      properties:
+        since: {$ref: "#/components/schemas/Time"}
+        instalment: {$ref: "#/components/schemas/Answer"}
     Answer:
       type: object
       required: [columns, rows, positions, now, partial, missing_shards, warnings, stats]

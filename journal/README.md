@@ -175,6 +175,8 @@ These are one story, oldest first.
 | [Quotas](quotas.md) | One table of limits, and no tally of what is kept. | Stands. |
 | [One admission controller](admission.md) | One scheduler, budget and limit, with rules first. A surge is slowed while rules run late. | Stands, but queries are now shed first. |
 | [Incidents, traced](incidents.md) | Queries are shed before events, crowds and handovers get only idle time, and a busy node's views are not built twice. | Stands. |
+| [A crowd shares its scans](shared-scans.md) | Run each filter once, keep states by stratum, and build cheap panels first. | Stands. |
+| [Instalments](instalments.md) | Answer the same statement over growing ranges, on held snapshots. | Stands. |
 | [Queueing delay](queueing-delay.md) | Refuse by a query's own deadline, and drop small views while queries queue. | Stands. |
 | [Starvation](starvation.md) | A due merge goes before erasure. Admit queries by their wait for a core. | Stands. |
 | [Running time](running-time.md) | Tokens end by running time as well as by date. | Stands. |

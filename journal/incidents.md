@@ -96,7 +96,7 @@ That build, which still built second copies, needed 90 s to recover.
 
 **Not built.** A query could give its place up while it waits, but its coordinator would need a second reply to learn of that.
 And a crowd's panels share no state. The cube already serves those that differ in a few-valued field. This crowd's differ in a threshold on `duration_ms`: 56 kinds, eight times each.
-Half of their cost is exact percentiles, distinct users and top users, whose states take about as long to merge as to make. From one profile I put the gain at 1.5 times, where the goal needs over three.
+Half of their cost is exact percentiles, distinct users and top users, whose states take about as long to merge as to make. From one profile I put the gain at 1.5 times, where the goal needs over three. It was [built later](shared-scans.md), and gained three times.
 
 **Wrong guess.** I took a set's built panels for its usual ones, and so kept a crowd's first dashboards while events were refused. Runs 1 and 2 below have that fault (mended in d0b60349).
 

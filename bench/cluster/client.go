@@ -1,12 +1,14 @@
 package cluster
 
 import (
+	"bufio"
 	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -61,6 +63,8 @@ type Reply struct {
 	Status int // 0 if no node replied
 	Header http.Header
 	Body   []byte
+	// FirstLine is when that had come, if the body is NDJSON.
+	FirstLine time.Time
 	// Refusal is the first error that a node replied with, even if a later try worked.
 	Refusal error
 	// Unsure says that some try ended with an unknown outcome.
@@ -226,10 +230,20 @@ func exchange(ctx context.Context, client *http.Client, url string, r *Request) 
 	}
 	defer resp.Body.Close()
 	body := bytes.NewBuffer(make([]byte, 0, min(max(resp.ContentLength, 0), 1<<20)+bytes.MinRead))
-	if _, err := body.ReadFrom(resp.Body); err != nil {
+	var firstLine time.Time
+	rest := io.Reader(resp.Body)
+	if resp.Header.Get("Content-Type") == "application/x-ndjson" {
+		lines := bufio.NewReader(rest)
+		line, _ := lines.ReadBytes('\n') // The next read meets any error again.
+		body.Write(line)
+		firstLine, rest = time.Now(), lines
+	}
+	if _, err := body.ReadFrom(rest); err != nil {
 		return Reply{}, err
 	}
-	return replyOf(resp.StatusCode, resp.Header, body.Bytes())
+	reply, err := replyOf(resp.StatusCode, resp.Header, body.Bytes())
+	reply.FirstLine = firstLine
+	return reply, err
 }
 
 // replyOf also returns an *Error unless the status is 200.

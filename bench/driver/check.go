@@ -137,11 +137,14 @@ func (d *driver) finalReads(ctx context.Context) (final []keptRead) {
 
 // askPatiently is for queries outside the load, where a refusal is no miss.
 func (d *driver) askPatiently(ctx context.Context, t *tenant, q workload.Query, timeout time.Duration) (*oracle.Read, error) {
-	read, err := d.ask(ctx, t, q, timeout, "")
+	reads, err := d.ask(ctx, t, q, timeout, queryOptions{})
 	for try := 0; err != nil && try < 10 && cluster.Sleep(ctx.Done(), time.Now().Add(time.Second)); try++ {
-		read, err = d.ask(ctx, t, q, timeout, "")
+		reads, err = d.ask(ctx, t, q, timeout, queryOptions{})
 	}
-	return read, err
+	if err != nil {
+		return nil, err
+	}
+	return reads[0], nil
 }
 
 func (d *driver) checkRows(ctx context.Context, reads []keptRead) {

@@ -44,6 +44,7 @@ type Config struct {
 	WebhookAddr string
 
 	SamplePerKind int           // answers kept for the oracle, for each class and kind of query
+	WholeAnswers  bool          // first showings ask for no instalments
 	CheckFor      time.Duration // how long the oracle may spend on them
 
 	Logf func(format string, args ...any)
@@ -86,6 +87,7 @@ type driver struct {
 	running              sync.WaitGroup // the schedules, and the requests that they began
 	encoders             chan *encoder
 	open                 openBatches
+	instalments          bool
 	priorities           map[report.Class]string
 
 	mu     sync.Mutex
@@ -240,7 +242,7 @@ func (d *driver) load(ctx context.Context) error {
 		return fmt.Errorf("making the real rules: %w", err)
 	}
 	defer stopRules()
-	d.choosePriorities(ctx)
+	d.chooseOptions(ctx)
 	d.boundBatches()
 	if d.Plan.Start == 0 {
 		d.update(func(r *report.Result) { r.Plan.Start = time.Now().Unix() + 2 })

@@ -1,11 +1,13 @@
 package driver
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"time"
@@ -202,41 +204,80 @@ func (d *driver) insistOnDelete(ctx context.Context, t *tenant, where workload.C
 	return reply, err
 }
 
-func (t *tenant) queryRequest(sql string, timeout time.Duration, priority string) *cluster.Request {
-	fields := map[string]string{"sql": sql, "timeout": timeout.String()}
-	if priority != "" {
-		fields["priority"] = priority
-	}
-	body, _ := json.Marshal(fields) // strings always encode
+// queryOptions are the keys of a query's body that not every build knows.
+type queryOptions struct {
+	Priority    string `json:"priority,omitempty"`
+	Instalments bool   `json:"instalments,omitempty"`
+}
+
+func (t *tenant) queryRequest(sql string, timeout time.Duration, options queryOptions) *cluster.Request {
+	body, _ := json.Marshal(struct { // strings always encode
+		SQL     string `json:"sql"`
+		Timeout string `json:"timeout"`
+		queryOptions
+	}{sql, timeout.String(), options})
 	return &cluster.Request{Method: http.MethodPost, Path: "/v1/query", Token: t.token, Body: body}
 }
 
-// choosePriorities has alerts ask as an outside alerting system would, unless the build is too old to know priorities.
-func (d *driver) choosePriorities(ctx context.Context) {
-	reply, _ := d.client.Insist(ctx, d.tenants[0].queryRequest("SELECT 1", checkTimeout, "alert"), time.Time{})
-	if reply.Status == http.StatusBadRequest {
-		d.result.Notes = append(d.result.Notes, "this build has no priority for alerts")
-		return
+// chooseOptions has alerts ask as an outside alerting system would, and first showings as the page does, unless the build is too old for that.
+func (d *driver) chooseOptions(ctx context.Context) {
+	knows := func(what string, options queryOptions) bool {
+		reply, _ := d.client.Insist(ctx, d.tenants[0].queryRequest("SELECT 1", checkTimeout, options), time.Time{})
+		if reply.Status == http.StatusBadRequest {
+			d.result.Notes = append(d.result.Notes, "this build has no "+what)
+		}
+		return reply.Status != http.StatusBadRequest
 	}
-	d.priorities = map[report.Class]string{report.Alert: "alert"}
+	if knows("priority for alerts", queryOptions{Priority: "alert"}) {
+		d.priorities = map[report.Class]string{report.Alert: "alert"}
+	}
+	d.instalments = !d.WholeAnswers && knows("instalments", queryOptions{Instalments: true})
 }
 
-// ask sends a query to another node only if one does not reply. A refusal is final.
-func (d *driver) ask(ctx context.Context, t *tenant, q workload.Query, timeout time.Duration, priority string) (*oracle.Read, error) {
+// ask sends a query to another node only if one does not reply. A refusal is final. It returns any instalments, and then the whole answer.
+func (d *driver) ask(ctx context.Context, t *tenant, q workload.Query, timeout time.Duration, options queryOptions) (reads []*oracle.Read, _ error) {
 	q.Tenant = t.Tenant
-	read := &oracle.Read{Query: q, Sent: time.Now()}
-	reply, err := d.client.Call(ctx, t.queryRequest(q.SQL(), timeout, priority))
-	read.Returned = time.Now()
+	sent := time.Now()
+	reply, err := d.client.Call(ctx, t.queryRequest(q.SQL(), timeout, options))
+	returned := time.Now()
 	if err != nil {
 		return nil, fmt.Errorf("%w (%s)", err, q.SQL())
 	}
-	err = json.Unmarshal(reply.Body, &read.Answer)
-	if err != nil || read.Answer.Partial {
-		err = fmt.Errorf("%s: the answer to %q is unreadable or partial: %.300s", t.Name, q.SQL(), reply.Body)
+	whole := false
+	for text := range bytes.Lines(reply.Body) {
+		var line struct {
+			oracle.Answer
+			Since      time.Time
+			Instalment *oracle.Answer
+			Error      *cluster.Error
+		}
+		err = json.Unmarshal(text, &line)
+		if line.Error != nil {
+			return reads, fmt.Errorf("%w (%s)", line.Error, q.SQL())
+		}
+		read := &oracle.Read{Query: q, Sent: sent, Returned: returned, Answer: *cmp.Or(line.Instalment, &line.Answer)}
+		whole = line.Instalment == nil
+		if !whole {
+			read.Query.From, read.Query.To = line.Since.UnixMilli(), cmp.Or(q.To, endOfTime)
+		}
+		if err != nil || read.Answer.Partial || len(reads) > 0 && !maps.Equal(reads[0].Answer.Positions, read.Answer.Positions) {
+			whole = false
+			break
+		}
+		if len(reads) == 0 && !whole {
+			read.Returned = reply.FirstLine
+		}
+		reads = append(reads, read)
+		t.ledger.AddRead(read)
+		d.update(func(r *report.Result) { r.Checks.Answers++ })
+	}
+	if !whole {
+		err = fmt.Errorf("%s: the answer to %q is unreadable, partial, or of several snapshots: %.300s", t.Name, q.SQL(), reply.Body)
 		d.wrong(err)
 		return nil, err
 	}
-	t.ledger.AddRead(read)
-	d.update(func(r *report.Result) { r.Checks.Answers++ })
-	return read, nil
+	return reads, nil
 }
+
+// endOfTime is after all events, in Unix milliseconds.
+var endOfTime = time.Date(2200, 1, 1, 0, 0, 0, 0, time.UTC).UnixMilli()

@@ -208,11 +208,11 @@ func (d *driver) erase(ctx context.Context, t *tenant) {
 // beginQuery asks a query that looks back over span (0 for all history).
 func (d *driver) beginQuery(ctx context.Context, t *tenant, class report.Class, due time.Time, q workload.Query, span time.Duration,
 	others ...report.Class) {
-	d.begin(t, t.queries, due, d.query(ctx, t, class, due, q, span), class, others...)
+	d.begin(t, t.queries, due, d.query(ctx, t, class, due, q, span, slices.ContainsFunc(others, report.Class.IsFirstShowing)), class, others...)
 }
 
 // query returns the request that beginQuery makes.
-func (d *driver) query(ctx context.Context, t *tenant, class report.Class, due time.Time, q workload.Query, span time.Duration) func() error {
+func (d *driver) query(ctx context.Context, t *tenant, class report.Class, due time.Time, q workload.Query, span time.Duration, isNew bool) func() error {
 	volume := report.Volume{Rows: d.rowsWithin(t, span, due), FullRows: t.Rate * d.Plan.EventScale * span.Seconds()}
 	if span == 0 {
 		volume.FullRows = volume.Rows
@@ -226,10 +226,19 @@ func (d *driver) query(ctx context.Context, t *tenant, class report.Class, due t
 		d.record(t, report.Lag, due, nil)
 		ctx, cancel := context.WithTimeout(ctx, timeout+time.Second)
 		defer cancel()
-		read, err := d.ask(ctx, t, q, timeout, d.priorities[class])
+		reads, err := d.ask(ctx, t, q, timeout, queryOptions{Priority: d.priorities[class], Instalments: isNew && d.instalments})
+		if isNew && len(reads) > 0 {
+			d.recordWait(t, report.FirstBuckets, due, reads[0].Returned.Sub(due))
+		} else if isNew {
+			d.recordWait(t, report.FirstBuckets, due, report.Never)
+		}
 		if err != nil {
 			d.record(t, report.Refusal, due, nil)
 			return err
+		}
+		read := reads[len(reads)-1]
+		for _, instalment := range reads[:len(reads)-1] {
+			d.keep(t, report.FirstBuckets, due, instalment)
 		}
 		if d.second(due) >= d.Plan.Warmup {
 			volume.WaitSeconds = read.Returned.Sub(due).Seconds()

@@ -34,13 +34,18 @@ const (
 	NewServedLong
 	NewUnservedLong
 	AfterDelete
+	// FirstBuckets counts the panels of first showings once more, until their first instalment or else their answer.
+	FirstBuckets
 	classes
 )
+
+// IsFirstShowing reports whether the class is one of those for a dashboard's first panels.
+func (c Class) IsFirstShowing() bool { return NewServed <= c && c <= NewUnservedLong }
 
 func (c Class) String() string {
 	return [...]string{
 		"alert", "panel<=1h", "long panel", "first-time", "first-time>1G", "ack", "delete", "generator lag", "crowd panel", "rule change", "refusal",
-		"new served", "new unserved", "new served long", "new unserved long", "after a delete",
+		"new served", "new unserved", "new served long", "new unserved long", "after a delete", "first buckets",
 	}[c]
 }
 

@@ -24,9 +24,9 @@ func (w *waits) firstShowings() string {
 	if all.count() == 0 {
 		return ""
 	}
-	return fmt.Sprintf("%.0f%% of %d within %s, p99 %s; the %.0f%% that summaries could serve p99 %s",
+	return fmt.Sprintf("%.0f%% of %d within %s, p99 %s; the %.0f%% that summaries could serve p99 %s; newest buckets p99 %s",
 		100*all.share(shortPanelWait), all.count(), short(shortPanelWait), short(all.quantile(0.99)),
-		100*float64(served.count())/float64(all.count()), short(served.quantile(0.99)))
+		100*float64(served.count())/float64(all.count()), short(served.quantile(0.99)), short(w[FirstBuckets].quantile(0.99)))
 }
 
 func (w *waits) judgeFirstShowings() []Verdict {
@@ -35,9 +35,13 @@ func (w *waits) judgeFirstShowings() []Verdict {
 		return nil
 	}
 	share := float64(recent.within(shortPanelWait)+long.within(longPanelWait)) / float64(recent.count()+long.count())
-	return []Verdict{{
+	verdicts := []Verdict{{
 		fmt.Sprintf("first showings %.0f%% in limits", 100*leastShown), fmt.Sprintf("%.0f%%; %s", 100*share, w.firstShowings()), heldIf(share >= leastShown),
 	}}
+	if w[FirstBuckets].count() > 0 {
+		verdicts = append(verdicts, judgeWait("first showings' newest buckets", w[FirstBuckets], firstBucketsWait))
+	}
+	return verdicts
 }
 
 // share returns the part of the waits that took at most that long.

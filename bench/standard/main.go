@@ -77,6 +77,7 @@ type runCommand struct {
 	DeleteGap      time.Duration `group:"Details" default:"10m" help:"Mean time between two deletes of one tenant."`
 	Partitions     int           `group:"Details" help:"Partitions that each dataset starts with. Autoscaling stays on."`
 	Sample         int           `group:"Details" default:"25" help:"Answers to keep for the oracle, for each class and kind of query."`
+	WholeAnswers   bool          `group:"Details" help:"Ask for no instalments at a dashboard's first showing."`
 	CheckFor       time.Duration `group:"Details" default:"30s" help:"How long the oracle may spend on them, after the run."`
 	EventScale     float64       `group:"Details" default:"1" help:"Not standard: scales each tenant's events, to try many tenants lightly."`
 	SendEvery      time.Duration `group:"Details" help:"A variant: how often each producer sends, in place of once a second. Past a second, batches may grow in proportion."`
@@ -114,7 +115,7 @@ func (c *runCommand) config() (driver.Config, error) {
 		HistoryRows: 60 * float64(c.Rate) * c.EventScale, HistorySpan: c.HistorySpan, DenseSpan: c.Dense,
 		Retention:  [2]time.Duration{c.ShortRetention, c.LongRetention},
 		Partitions: c.Partitions, DeleteGap: c.DeleteGap, Backfilled: c.Backfilled, FillCores: c.FillCores, WebhookAddr: c.Webhook,
-		SamplePerKind: c.Sample, CheckFor: c.CheckFor,
+		SamplePerKind: c.Sample, CheckFor: c.CheckFor, WholeAnswers: c.WholeAnswers,
 		Logf: log.Printf,
 	}
 	if c.Seed == 0 {

@@ -16,7 +16,7 @@ import (
 const firstCheckTimeout = 100 * time.Millisecond
 
 func (s *server) authorizeAndQuery(r *http.Request) (any, error) {
-	var req query.Request
+	var req queryCall
 	read := func() (timeout time.Duration, err error) {
 		req, err = readQuery(r)
 		return cmp.Or(req.Timeout, query.DefaultTimeout), err

@@ -101,7 +101,13 @@ func parseUnknownFields(word *string) (query.UnknownFields, error) {
 	return mode, nil
 }
 
-func readQuery(r *http.Request) (query.Request, error) {
+// A queryCall is the body of one.
+type queryCall struct {
+	query.Request
+	inInstalments bool
+}
+
+func readQuery(r *http.Request) (queryCall, error) {
 	var body struct {
 		SQL           string    `json:"sql"`
 		AllowPartial  bool      `json:"allow_partial"`
@@ -112,40 +118,51 @@ func readQuery(r *http.Request) (query.Request, error) {
 		UntilNow      bool      `json:"until_now"`
 		Priority      *string   `json:"priority"`
 		Weighted      *bool     `json:"weighted"`
+		Instalments   bool      `json:"instalments"`
 	}
 	if err := readJSON(r, &body); err != nil {
-		return query.Request{}, err
+		return queryCall{}, err
 	}
 	req := query.Request{SQL: body.SQL, AllowPartial: body.AllowPartial, NoResultCache: body.ResultCache != nil && !*body.ResultCache}
 	var err error
 	req.Timeout, err = parseTimeout(body.Timeout)
 	if err != nil {
-		return query.Request{}, err
+		return queryCall{}, err
 	}
 	req.Now, req.UntilNow, req.Unweighted = body.Now, body.UntilNow, body.Weighted != nil && !*body.Weighted
 	if year := req.Now.Year(); !req.Now.IsZero() && (year < 1970 || year > 2261) {
-		return query.Request{}, apierr.New(apierr.BadRequest, "now must be a time from 1970 to 2261")
+		return queryCall{}, apierr.New(apierr.BadRequest, "now must be a time from 1970 to 2261")
 	}
 	if body.Priority != nil {
 		req.AlertPriority = *body.Priority == "alert"
 		if !req.AlertPriority && *body.Priority != "normal" {
-			return query.Request{}, apierr.New(apierr.BadRequest, `priority must be "normal" or "alert"`)
+			return queryCall{}, apierr.New(apierr.BadRequest, `priority must be "normal" or "alert"`)
 		}
 	}
 	req.UnknownFields, err = parseUnknownFields(body.UnknownFields)
-	return req, err
+	if body.Instalments && req.AlertPriority {
+		return queryCall{}, apierr.New(apierr.BadRequest, "an alert must not decide on a part of its window: leave out instalments, or the priority")
+	}
+	return queryCall{req, body.Instalments}, err
 }
 
-func (s *server) query(ctx context.Context, t control.Grant, req query.Request) (any, error) {
-	answer, err := s.Reads.Query(ctx, reader(t), req)
+func (s *server) query(ctx context.Context, t control.Grant, call queryCall) (any, error) {
+	if call.inInstalments {
+		return s.queryInInstalments(ctx, t, call.Request)
+	}
+	answer, err := s.Reads.Query(ctx, reader(t), call.Request)
 	if err != nil {
 		return nil, err
 	}
+	return replyWith(ctx, answer), nil
+}
+
+func replyWith(ctx context.Context, answer *query.Answer) http.HandlerFunc {
 	httpserver.SetAffinity(ctx, answer.Affinity)
-	return http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+	return func(w http.ResponseWriter, _ *http.Request) {
 		defer answer.Release()
 		writeAnswer(w, answer)
-	}), nil
+	}
 }
 
 // parseTimeout gives zero, the default, for no text.

@@ -91,11 +91,14 @@ func writeFault(w http.ResponseWriter, f *apierr.Error) {
 	case http.StatusUnauthorized:
 		w.Header().Set("WWW-Authenticate", "Bearer")
 	}
-	var reply errorReply
+	writeJSON(w, status, errorReplyOf(f))
+}
+
+func errorReplyOf(f *apierr.Error) (reply errorReply) {
 	reply.Error.Code, reply.Error.Message, reply.Error.MissingShards = f.Code, f.Message, f.MissingShards
 	reply.Error.Epoch, reply.Error.NewFields = f.Epoch, f.NewFields
 	reply.Error.Offsets = f.Offsets
-	writeJSON(w, status, reply)
+	return reply
 }
 
 func retrySeconds(wait time.Duration) int { return int(max(1, (wait+time.Second-1)/time.Second)) }
@@ -113,9 +116,7 @@ func writeAnswer(w http.ResponseWriter, answer *query.Answer) {
 	whole := true
 	rest := append(answer.StreamJSON((*buffer)[:0], func(part []byte) {
 		whole = false
-		if _, err := w.Write(part); err != nil {
-			panic(http.ErrAbortHandler) // The client has left, and must not take a part for the whole.
-		}
+		writeOrAbort(w, part)
 	}), '\n')
 	if cap(rest) <= maxPooledBytes {
 		*buffer = rest
@@ -124,6 +125,12 @@ func writeAnswer(w http.ResponseWriter, answer *query.Answer) {
 		w.Header().Set("Content-Length", strconv.Itoa(len(rest)))
 	}
 	_, _ = w.Write(rest) // the client has left
+}
+
+func writeOrAbort(w http.ResponseWriter, part []byte) {
+	if _, err := w.Write(part); err != nil {
+		panic(http.ErrAbortHandler) // The client has left, and must not take a part for the whole.
+	}
 }
 
 func labelJSON(h http.Header) {

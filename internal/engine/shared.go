@@ -83,6 +83,17 @@ func (s *Shared) Fingerprint() sql.Fingerprint { return s.fingerprint }
 // Made reports whether p uses the same dictionaries as s.
 func (s *Shared) Made(p *Partial) bool { return s.fingerprint == p.shared.fingerprint }
 
+// Shared returns the partial's plan with its dictionaries.
+func (p *Partial) Shared() *Shared { return p.shared }
+
+// KeyValues counts the values that the node has seen of the plan's only key, or is zero if that is not known.
+func (s *Shared) KeyValues() int {
+	if d := s.dictionaries.For(s.plan.Keys...); d != nil {
+		return d.Len()
+	}
+	return 0
+}
+
 // Numbering returns what to put in an Ask for a partial of s to merge the replies.
 func (s *Shared) Numbering() (ids []dict.DictionaryID) {
 	for i, call := range s.plan.Aggs {

@@ -50,6 +50,9 @@ type Request struct {
 	UntilNow bool
 	// Unweighted counts each event once, whatever its dataset's weight says.
 	Unweighted bool
+	// Instalments, if set, may be given the answers over ever longer ranges of the newest events, from since on, before Query returns
+	// the whole. All are of the same snapshots. It must not keep them, and its error ends the query.
+	Instalments func(since time.Time, a *Answer) error
 	// Session is set on the PostgreSQL port.
 	Session relational.Session
 
@@ -64,9 +67,11 @@ type Request struct {
 	fragment parse.Fragment
 	// onePass says that the result is as large as what it is made from, so that passes would not make it fit.
 	onePass bool
+	// instalments is set for each of the queries that an answer in instalments takes.
+	instalments *instalments
 	// foreseen has the query get its views, and no answer.
 	foreseen bool
-	// explained, if set, is given the plan of a scan within a composite statement, in place of running it.
+	// explained, if set, is given the plan of a scan in place of running it.
 	explained func(context.Context, leaf.Request, *sql.Plan) error
 }
 

@@ -12,7 +12,7 @@ import (
 
 // auditBugs has one for each way in which a kept result is made or served.
 var auditBugs = []struct{ name, file, correct, wrong string }{
-	{"a fold skips a millisecond", "views/state/fold.go", "sum.Scan(ctx, rows.Block, rows.Within)", "sum.Scan(ctx, rows.Block, sql.Range{Min: rows.Within.Min + 1, Max: rows.Within.Max})"},
+	{"a fold skips a millisecond", "views/state/fold.go", "sum.ScanShared(ctx, b.shared, rows.Block, rows.Within)", "sum.Scan(ctx, rows.Block, sql.Range{Min: rows.Within.Min + 1, Max: rows.Within.Max})"},
 	{"a cube leaves out a class", "../engine/cube.go", "Columns: c.classes}", "Columns: c.classes, Hidden: RowSet(nil).With(c.classes.Rows, []uint32{0})}"},
 	{"kept rows take the wrong numbers from a dictionary", "../block/lexicon.go", "p.codes[entries[i]] = number", "p.codes[entries[i]] = min(number, numbers[0])"},
 	{"a segment is read without its outliers", "views/state/intake.go", "more[i] = from.outliersIn(segments[i].times)", "_ = i"},

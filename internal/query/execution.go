@@ -198,7 +198,7 @@ func (e *execution) serve(ctx context.Context, req *leaf.Request) (*leaf.Reply, 
 			return nil, sched.ErrBusy
 		}
 		reply, err := e.node.leaf.Serve(ctx, req, leaf.Resources{Plan: e.plan, CPU: e.cpu, Memory: e.memory, Spreader: e.spreader(req)})
-		if err == nil && !req.ListOnly {
+		if err == nil && !req.ListOnly && req.Instalment.Stage == leaf.NoInstalments {
 			e.node.tellStandbys(req, e.plan)
 			e.node.tellNextOwners(req, e.plan)
 		}

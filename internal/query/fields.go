@@ -219,7 +219,7 @@ func (n *Node) anyEventHas(ctx context.Context, tenant Tenant, req Request, data
 		has = "CASE WHEN " + has + " THEN true ELSE " + field + "::jsonb IS NOT NULL END"
 	}
 	req.SQL = "SELECT 1 FROM " + parse.QuoteName(dataset) + " e WHERE " + has + " LIMIT 1"
-	req.fragment, req.Params, req.AllowPartial = parse.Fragment{}, nil, false
+	req.fragment, req.Params, req.AllowPartial, req.instalments = parse.Fragment{}, nil, false, nil
 	statement, err := n.parse(ctx, req.source(tenant.ID))
 	if err != nil {
 		return false, err

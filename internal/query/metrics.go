@@ -20,6 +20,7 @@ type metrics struct {
 	seconds                            prometheus.Histogram
 	rows, blocksScanned, blocksCached  prometheus.Counter
 	busySeconds, panics, restarts      prometheus.Counter
+	instalments                        prometheus.Counter
 }
 
 func newMetrics(n *Node, registry prometheus.Registerer) *metrics {
@@ -70,6 +71,7 @@ func newMetrics(n *Node, registry prometheus.Registerer) *metrics {
 	counter("rescans_total", "Scans begun again because a block could not be read.", n.leaf.Rescans)
 	counter("unreadable_shards_total", "Times that this node gave a shard up.", n.leaf.Unreadable)
 	m := &metrics{
+		instalments:    f.NewCounter(opts("instalments_total", "Answers over the newest events that were sent ahead of the whole.")),
 		chunks:         f.NewCounterVec(opts("spread_chunks_total", "Parts of long scans that this node gave to others, by outcome."), []string{"outcome"}),
 		passes:         f.NewCounterVec(opts("passes_total", "Passes of queries that were split for lack of memory, by outcome."), []string{"outcome"}),
 		queries:        f.NewCounterVec(opts("requests_total", "Queries that clients sent to this node, by outcome."), []string{"outcome"}),

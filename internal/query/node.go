@@ -203,6 +203,8 @@ type Node struct {
 	queryMemory int64
 	// rowsPerNode is how much of a long scan it takes to call on another node.
 	rowsPerNode int64
+	// firstInstalmentRows is about how many the first instalment of an answer has.
+	firstInstalmentRows int64
 	// locator, which may be nil, tells which blocks have a copy on host, or on another node's.
 	locator blob.Locator
 	host    string
@@ -264,7 +266,7 @@ func New(cfg Config, logger *slog.Logger, registry prometheus.Registerer) (*Node
 		fieldHints:  memo.New[shard.DatasetID, fieldHints](maxGuesses),
 		unpruned:    memo.New[queryKind, time.Time](maxGuesses),
 		splitKinds:  memo.New[queryKind, time.Time](maxGuesses),
-		rowsPerNode: spread.DefaultRowsPerNode,
+		rowsPerNode: spread.DefaultRowsPerNode, firstInstalmentRows: firstRows,
 	}
 	n.host, n.repeating, n.refused = cfg.Host, newRepeating(cfg.Dir, cfg.Hurry), newRefusals()
 	n.locator, _ = cfg.Blobs.(blob.Locator)
@@ -274,6 +276,7 @@ func New(cfg Config, logger *slog.Logger, registry prometheus.Registerer) (*Node
 	n.opened, n.open = context.WithCancel(context.Background())
 	n.awaitOthers = awaitOthers
 	if cfg.Hurry {
+		n.firstInstalmentRows = hurryFirstRows
 		n.rowsPerNode, n.maxWarmUp, n.awaitOthers = hurryRowsPerNode, hurriedMaxWarmUp, hurriedAwaitOthers
 	}
 	n.cpu.CoreWait, n.cpu.Load, n.rates = cfg.CoreWait, cfg.Load, quota.NewRates(nil)
@@ -331,6 +334,7 @@ func New(cfg Config, logger *slog.Logger, registry prometheus.Registerer) (*Node
 	}
 	n.metrics = newMetrics(n, registry)
 	cfg.Server.Handle(methodRead, n.handleRead)
+	cfg.Server.Handle(methodStaged, n.handleStaged)
 	cfg.Server.Handle(methodHelp, n.handleHelp)
 	cfg.Server.Handle(methodHidden, n.handleHidden)
 	cfg.Server.Handle(remotesearch.Method, n.handleSearch)

@@ -13,6 +13,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/query/fanout"
 	"github.com/lanternwatch/shardlog/internal/query/leaf"
+	"github.com/lanternwatch/shardlog/internal/query/scan"
 	"github.com/lanternwatch/shardlog/internal/rpc"
 	"github.com/lanternwatch/shardlog/internal/sql"
 )
@@ -20,6 +21,7 @@ import (
 // A change to one of these messages takes a new cluster version, but for the partial results in them: see leaf/dialect.go.
 const (
 	methodRead      = "query.read.11"
+	methodStaged    = "query.staged.1"
 	methodNumber    = "query.number.1"
 	methodShadow    = "query.shadow.1"
 	methodRelease   = "query.release.1"
@@ -71,7 +73,11 @@ func finalErrorOf(err error) error {
 
 // call has another node do a request.
 func (e *execution) call(ctx context.Context, addr string, req *leaf.Request) (nodeReply, error) {
-	body, err := e.node.pool.Call(ctx, addr, methodRead, req.Append(nil))
+	method, encode, decode := methodRead, req.Append, leaf.DecodeReply
+	if req.Instalment.Stage != leaf.NoInstalments {
+		method, encode, decode = methodStaged, req.AppendStaged, leaf.DecodeStagedReply
+	}
+	body, err := e.node.pool.Call(ctx, addr, method, encode(nil))
 	if final := finalErrorOf(err); final != nil {
 		return nodeReply{}, final
 	}
@@ -80,9 +86,9 @@ func (e *execution) call(ctx context.Context, addr string, req *leaf.Request) (n
 	}
 	var p nodeReply
 	if err == nil {
-		p.Reply, p.encoded, err = leaf.DecodeReply(body, planFor(req, e.plan))
+		p.Reply, p.encoded, err = decode(body, planFor(req, e.plan))
 	}
-	if rpc.CodeOf(err) == codeOtherDialect || errors.Is(err, leaf.ErrOtherDialect) {
+	if rpc.CodeOf(err) == codeOtherDialect || errors.Is(err, leaf.ErrOtherDialect) || rpc.CodeOf(err) == rpc.CodeNoMethod && method == methodStaged {
 		return nodeReply{}, fanout.ErrUnsuited
 	}
 	if err != nil {
@@ -102,7 +108,11 @@ func planFor(req *leaf.Request, plan *sql.Plan) *sql.Plan {
 }
 
 func (n *Node) handleRead(ctx context.Context, body []byte) ([]byte, error) {
-	return n.handle(ctx, body, n.read)
+	return n.handle(ctx, body, func(ctx context.Context, body []byte) ([]byte, error) { return n.read(ctx, body, leaf.DecodeRequest) })
+}
+
+func (n *Node) handleStaged(ctx context.Context, body []byte) ([]byte, error) {
+	return n.handle(ctx, body, func(ctx context.Context, body []byte) ([]byte, error) { return n.read(ctx, body, leaf.DecodeStaged) })
 }
 
 // handle serves a call from another node, and gives its error the form that finalErrorOf reads.
@@ -130,10 +140,10 @@ func (n *Node) handle(ctx context.Context, body []byte, serve func(context.Conte
 	return nil, err
 }
 
-func (n *Node) read(ctx context.Context, body []byte) ([]byte, error) {
+func (n *Node) read(ctx context.Context, body []byte, decode func([]byte) (*leaf.Request, error)) ([]byte, error) {
 	ctx, cancel := context.WithCancel(countingPlans(ctx)) // which returns the plan's memory
 	defer cancel()
-	req, err := leaf.DecodeRequest(body)
+	req, err := decode(body)
 	if err != nil {
 		return nil, err
 	}
@@ -158,13 +168,14 @@ func (n *Node) read(ctx context.Context, body []byte) ([]byte, error) {
 		if err != nil {
 			return nil, err
 		}
+		plan = req.Instalment.Narrow(plan)
 	}
 	var encoded []byte
 	err = n.attempt(ctx, *req, plan, func(e *execution) error {
 		encoded, err = e.replyTo(ctx, req)
 		return err
 	})
-	if err == nil {
+	if stage := req.Instalment.Stage; err == nil && (stage == leaf.NoInstalments || stage == leaf.Whole) {
 		n.answered.note(text)
 	}
 	return encoded, err
@@ -192,7 +203,11 @@ func (e *execution) replyTo(ctx context.Context, req *leaf.Request) ([]byte, err
 	if reply.Partial != nil {
 		reply.Partial.Spread = func(n int, work func(int)) { e.cpu.Spread(ctx, n, work) }
 	}
-	encoded, err := reply.Append(nil, e.plan, req.Ask)
+	var slabs []byte
+	if req.Instalment.Stage != leaf.NoInstalments {
+		slabs = scan.AppendSlabs(nil, reply.Slabs)
+	}
+	encoded, err := reply.Append(slabs, e.plan, req.Ask)
 	if reply.Partial != nil {
 		e.node.metrics.noteShortcuts(reply.Partial.Shortcuts())
 		e.node.learn(req, reply.Partial.IDLookups())

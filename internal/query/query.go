@@ -52,7 +52,11 @@ func (n *Node) Query(ctx context.Context, tenant Tenant, req Request) (answer *A
 			}
 		}
 		err = betweenReplacements(ctx, func() error {
-			answer, err = n.query(ctx, tenant, req, readTimeout)
+			if req.Instalments != nil {
+				answer, err = n.queryInInstalments(ctx, tenant, req, readTimeout)
+			} else {
+				answer, err = n.query(ctx, tenant, req, readTimeout)
+			}
 			return err
 		})
 		if err == nil {
@@ -95,6 +99,8 @@ func (n *Node) queryAsDefined(ctx context.Context, tenant Tenant, req *Request, 
 			return answer, "", err
 		case req.within == nil && relational.Needed(statement) && req.foreseen:
 			return nil, "", errForeseen
+		case req.instalments != nil && relational.Needed(statement):
+			return nil, "", errNoInstalments
 		case req.within == nil && relational.Needed(statement) && isWarmOnly(ctx) && admit.PriorityOf(ctx) == admit.New:
 			return nil, "", sched.ErrBusy // Its joins may cost anything.
 		case req.within == nil && relational.Needed(statement):
@@ -176,6 +182,10 @@ func (n *Node) runPlan(ctx context.Context, tenant Tenant, req Request, plan *sq
 	if req.checked != nil && req.checked.Contested {
 		whole.Together, whole.OnlyContested = true, true
 	}
+	if req.instalments != nil {
+		plan = req.instalments.apply(&whole, plan)
+		kind = kindOf(tenant.ID, plan, req.NoResultCache)
+	}
 	if req.foreseen {
 		return nil, n.mention(ctx, whole, plan)
 	}
@@ -225,6 +235,7 @@ func (n *Node) try(ctx context.Context, whole leaf.Request, plan *sql.Plan, kind
 		return answer, err
 	}
 	err = n.attempt(ctx, whole, plan, func(e *execution) error {
+		e.holders = req.instalments.holdersSoFar()
 		answer, err = e.coordinate(ctx, kind, req)
 		if err != nil {
 			return err
@@ -299,6 +310,7 @@ func (e *execution) coordinate(ctx context.Context, kind queryKind, req Request)
 	if e.req.ListOnly {
 		holders = holdersOf(reply.Read)
 	}
+	req.instalments.noteHolders(reply.Read)
 	if req.checked == nil && !req.definitions.are(reply.Home.Definitions) {
 		e.node.noteDefinitions(e.req.Dataset, reply.Home.Definitions)
 		return nil, errRedefined
@@ -307,7 +319,7 @@ func (e *execution) coordinate(ctx context.Context, kind queryKind, req Request)
 		return nil, err
 	}
 	switch {
-	case len(reply.Failed) == 0 && !e.req.ListOnly:
+	case len(reply.Failed) == 0 && !e.req.ListOnly && req.instalments == nil:
 		took := time.Since(start)
 		e.node.waits.Put(kind, nextUsual(e.req.Usual, took), 1)
 		if e.req.Priority == admit.Alert && e.req.Usual > 0 {

@@ -26,6 +26,7 @@ func TestThePageShowsTheRightFigures(t *testing.T) {
 		"annotation":  testAnOutdatedAnnotation,
 		"pausing":     testPausingKeepsTheFigures,
 		"reading":     testRefreshWhileReading,
+		"instalments": testInstalments,
 		"values":      testValuesAndTimes,
 		"stumbles":    testStumbles,
 		"tail":        testLiveTail,

@@ -114,7 +114,7 @@ func testChecker(s setting) []step {
 		command("go", "run", checker, "--seed", "1", "--duration", "0s", "--hold", "1s", "--rate", "1000", "--shards", "6", "--nodes", "3,3,2,2,2,1", "--memory", "128MiB",
 			"--faults", "write-flood,kill", "--no-erasure", "--require", "ingest_door_refusals_total,ingest_paced_refusals_total,ingest_door_batches_total,ingest_ticked_batches_total", "--binary", shardlog.path(s)),
 		command("go", "run", checker, "--seed", "1", "--duration", "80s", "--hold", "1s", "--rate", "1000", "--shards", "6", "--nodes", "3,3,2,2,2,1",
-			"--faults", "kill,kill-sequencer,pause", "--key-window", "12s", "--also", "marks,summaries", "--binary", shardlog.path(s))}
+			"--faults", "kill,kill-sequencer,pause", "--key-window", "12s", "--also", "marks,summaries,crowds", "--binary", shardlog.path(s))}
 }
 
 // With the default timers it takes minutes for logs to be trimmed and blobs collected, and erasure takes too long to wait for.

@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/lanternwatch/shardlog/internal/admit"
 	"github.com/lanternwatch/shardlog/internal/admit/budget"
 	"github.com/lanternwatch/shardlog/internal/admit/limit"
 	"github.com/lanternwatch/shardlog/internal/admit/sched"
@@ -36,6 +37,10 @@ const maxRenewals = 3
 // or of the later ones that it returns.
 type Scanner interface {
 	Scan(ctx context.Context, job *scan.Job, snapshots []scan.Snapshot) (scan.Result, error)
+	// MustScan reports whether Scan has nothing that would spare the job its rows.
+	MustScan(ctx context.Context, job *scan.Job, snapshots []scan.Snapshot) bool
+	// Expect is told of a job that has been done as a hedge is, but is likely to come again.
+	Expect(job *scan.Job, snapshots []scan.Snapshot)
 }
 
 // Config is what a Leaf needs.
@@ -110,6 +115,10 @@ func (l *Leaf) Serve(ctx context.Context, req *Request, resources Resources) (*R
 	case err != nil || req.Op != Scan:
 	case req.ListOnly:
 		v.list(snapshots, resources.Plan)
+	case req.Instalment.Stage == Sizing:
+		if l.cfg.Scanner.MustScan(ctx, v.jobWith(resources), snapshots) {
+			v.reply.Slabs = scan.SlabsOf(resources.Plan, snapshots)
+		}
 	default:
 		snapshots, err = v.scan(ctx, snapshots, resources)
 	}
@@ -147,12 +156,20 @@ func readingOf(s *scan.Snapshot) Reading {
 	return Reading{Shard: s.Shard, Position: s.Position, Expiry: s.Expiry, Generations: s.Generations()}
 }
 
-// scan fills in the partial result, and returns the snapshots that it is of.
-func (v *visit) scan(ctx context.Context, snapshots []scan.Snapshot, resources Resources) ([]scan.Snapshot, error) {
-	job := &scan.Job{
+func (v *visit) jobWith(resources Resources) *scan.Job {
+	return &scan.Job{
 		Dataset: v.req.Dataset, Plan: resources.Plan, CPU: resources.CPU, Memory: resources.Memory,
 		ReadTimeout: v.req.ReadTimeout, NoResultCache: v.req.NoResultCache, Spreader: resources.Spreader,
-		Held: v.req.Hold.IsSet(), Hedge: v.req.Hedge, WarmOnly: v.req.WarmOnly, ForRule: v.req.Round != 0, OnlyContested: v.req.OnlyContested,
+		Held: v.req.Hold.IsSet(), Hedge: v.req.Hedge || v.req.Instalment.Stage != NoInstalments,
+		WarmOnly: v.req.WarmOnly, ForRule: v.req.Round != 0, OnlyContested: v.req.OnlyContested,
+	}
+}
+
+// scan fills in the partial result, and returns the snapshots that it is of.
+func (v *visit) scan(ctx context.Context, snapshots []scan.Snapshot, resources Resources) ([]scan.Snapshot, error) {
+	job := v.jobWith(resources)
+	if v.req.Instalment.Stage == Newest && v.req.Priority < admit.Begun {
+		job.CPU.MarkBounded() // A first instalment passes the later ones of other panels.
 	}
 	// Each round ends the loop, fails a shard, or uses up a renewal.
 	for round := 0; ; round++ {
@@ -171,6 +188,9 @@ func (v *visit) scan(ctx context.Context, snapshots []scan.Snapshot, resources R
 			// All that the reply says must be of the snapshots that were scanned.
 			v.noteHome(snapshots)
 			v.noteKnown(snapshots, resources.Plan)
+			if v.req.Instalment.Stage == Whole && !v.req.Hedge {
+				v.cfg.Scanner.Expect(job, snapshots)
+			}
 			return snapshots, nil
 		}
 		v.rescans.Add(1)

@@ -11,7 +11,10 @@ import (
 )
 
 // movingOn answers from a later snapshot than it is given, as a view may.
-type movingOn struct{ to scan.Snapshot }
+type movingOn struct {
+	Scanner
+	to scan.Snapshot
+}
 
 func (m movingOn) Scan(context.Context, *scan.Job, []scan.Snapshot) (scan.Result, error) {
 	return scan.Result{Snapshots: []scan.Snapshot{m.to}}, nil
@@ -20,7 +23,7 @@ func (m movingOn) Scan(context.Context, *scan.Job, []scan.Snapshot) (scan.Result
 func TestHomeIsOfTheSnapshotThatWasScanned(t *testing.T) {
 	first, later := scan.Snapshot{Position: 1}, scan.Snapshot{Position: 9}
 	first.Span, later.Span, later.Settings.Definitions.Weight = 1, 4, "sample_rate"
-	v := &visit{Leaf: New(Config{Layout: shard.Layout{Shards: 1}, Scanner: movingOn{later}}, slog.New(slog.DiscardHandler)), req: &Request{Op: Scan}}
+	v := &visit{Leaf: New(Config{Layout: shard.Layout{Shards: 1}, Scanner: movingOn{to: later}}, slog.New(slog.DiscardHandler)), req: &Request{Op: Scan}}
 	v.noteHome([]scan.Snapshot{first})
 	read, err := v.scan(t.Context(), []scan.Snapshot{first}, Resources{Plan: &sql.Plan{}})
 	if err != nil {

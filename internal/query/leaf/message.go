@@ -73,6 +73,8 @@ type Request struct {
 	// Together has the coordinator read all the shards itself: see samples.go. It is never sent.
 	// OnlyContested needs it, and is as in scan.Job.
 	Together, OnlyContested bool
+	// Instalment is sent only by AppendStaged.
+	Instalment Instalment
 	// Ask is how the partial result is to be encoded.
 	Ask engine.Ask
 }
@@ -95,6 +97,8 @@ type Reply struct {
 	Result *engine.Result
 	// Listed takes its place for ListOnly. It has an excerpt of each snapshot in Read.
 	Listed []scan.Snapshot
+	// Slabs takes its place for Sizing. It is empty unless the shards would have to be scanned.
+	Slabs []scan.Slab
 	// Known has, for each of the plan's Named fields and then each of its Deciding, the types that the shards know it by.
 	// For Describe it has one entry, shard.Unlisted, if a shard has more fields than it lists, and otherwise none.
 	Known []shard.Types
@@ -162,6 +166,7 @@ func (h *Home) Later(other *Home) *Home {
 func (r *Reply) Absorb(other *Reply) {
 	r.Read = append(r.Read, other.Read...)
 	r.Listed = append(r.Listed, other.Listed...)
+	r.Slabs = append(r.Slabs, other.Slabs...)
 	r.Home = r.Home.Later(other.Home)
 	r.Contents.Blocks += other.Contents.Blocks
 	r.Contents.Bytes += other.Contents.Bytes

@@ -16,6 +16,8 @@ type Sink struct {
 	// Do runs some work on Sum. It sets Failed if the plan is at fault, and returns only an error that concerns all sinks.
 	Do     func(context.Context, func(context.Context) error) error
 	Failed bool
+	// Shared is set once Sum has had states that were made for several sinks.
+	Shared bool
 	// cover is nil unless tables have stood in for some of the parts that are being poured.
 	cover *Cover
 }
@@ -33,7 +35,9 @@ func (s *Scanner) PourParts(ctx context.Context, job *Job, parts []Part, fields 
 	once := *job
 	once.ReadOnce = true
 	slices.Sort(fields)
-	return s.Each(ctx, &once, parts, slices.Compact(fields), func(ctx context.Context, i int, b engine.Block) (err error) {
+	all := s.newPouring(sinks, job.Memory)
+	defer all.release()
+	err := s.Each(ctx, &once, parts, slices.Compact(fields), func(ctx context.Context, i int, b engine.Block) (err error) {
 		var whole []*Sink
 		for _, into := range sinks {
 			left := into.cover.leftOf(parts[i])
@@ -41,11 +45,23 @@ func (s *Scanner) PourParts(ctx context.Context, job *Job, parts []Part, fields 
 				whole, left = append(whole, into), nil
 			}
 			for _, within := range left {
-				err = cmp.Or(err, s.Pour(ctx, b, within, 0, []*Sink{into}))
+				err = cmp.Or(err, into.do(ctx, func(ctx context.Context) error { return into.Sum.Scan(ctx, b, within) }))
 			}
 		}
-		return cmp.Or(err, s.Pour(ctx, b, parts[i].Within, parts[i].Rows(), whole))
+		if err == nil {
+			err = all.add(ctx, Rows{b, parts[i].Within, parts[i].Rows()}, whole)
+		}
+		return err
 	})
+	if err != nil || all.shared == nil {
+		return err
+	}
+	slot := job.CPU.Slot()
+	defer slot.Release()
+	if err := slot.Acquire(ctx); err != nil {
+		return err
+	}
+	return all.flush(slot.Polite(ctx))
 }
 
 // pourTables adds those that stand for some of the parts' rows to a sink, and sets its cover.
@@ -80,26 +96,91 @@ func (s *Scanner) MayPayForCube(rows int64) bool {
 	return s.hurry || rows >= leastRows
 }
 
-// Pour adds a block's rows in a range, which are about so many, to the sinks that have not failed.
-func (s *Scanner) Pour(ctx context.Context, b engine.Block, within sql.Range, rows int64, sinks []*Sink) (err error) {
+// Rows are a block's in a range, which are about Count.
+type Rows struct {
+	Block  engine.Block
+	Within sql.Range
+	Count  int64
+}
+
+// PourRows is PourParts for rows that are in memory. The caller holds a processor.
+func (s *Scanner) PourRows(ctx context.Context, memory engine.Budget, rows []Rows, sinks []*Sink) error {
+	all := s.newPouring(sinks, memory)
+	defer all.release()
+	for _, some := range rows {
+		if err := all.add(ctx, some, sinks); err != nil {
+			return err
+		}
+	}
+	return all.flush(ctx)
+}
+
+// do is Do for a sink that may have failed, and lets others take a turn afterwards.
+func (into *Sink) do(ctx context.Context, work func(context.Context) error) error {
+	if into.Failed {
+		return nil
+	}
+	return cmp.Or(into.Do(ctx, work), sql.Pause(ctx))
+}
+
+// A pouring gives some sinks one block after another. They have all of the rows only once it has been flushed.
+type pouring struct {
+	*Scanner
+	sinks  []*Sink
+	memory engine.Budget
+	// shared is nil until a block is large enough for it.
+	shared *engine.SharedScan
+}
+
+func (s *Scanner) newPouring(sinks []*Sink, memory engine.Budget) *pouring {
+	return &pouring{Scanner: s, sinks: sinks, memory: memory}
+}
+
+func (p *pouring) release() { p.shared.Release() }
+
+// add gives rows to some of the sinks: from a cube if that answers their plans, and else by a shared scan.
+func (p *pouring) add(ctx context.Context, rows Rows, to []*Sink) (err error) {
 	var cube *engine.Cube
-	if s.MayPayForCube(rows) {
-		plans := make([]*sql.Plan, len(sinks))
-		for i, into := range sinks {
-			plans[i] = into.Plan
-		}
-		cube, err = engine.NewCube(ctx, plans, b, within, s.hurry)
+	var shared *engine.SharedScan
+	if p.MayPayForCube(rows.Count) {
+		cube, err = engine.NewCube(ctx, sql.Map(to, func(into *Sink) *sql.Plan { return into.Plan }), rows.Block, rows.Within, p.hurry)
 	}
-	for _, into := range sinks {
-		if err != nil || into.Failed {
-			continue
+	if p.MayPayForCube(rows.Count) && err == nil && len(to) > 1 {
+		if p.shared == nil {
+			p.shared = engine.NewSharedScan(sql.Map(p.sinks, func(into *Sink) *engine.Shared { return into.Sum.Shared() }), p.memory, p.hurry)
 		}
-		err = cmp.Or(into.Do(ctx, func(ctx context.Context) error {
-			if cube.Answers(into.Plan) {
-				return into.Sum.ScanCube(ctx, cube)
+		wants := map[*engine.Shared]bool{}
+		for _, into := range to {
+			wants[into.Sum.Shared()] = !into.Failed && !cube.Answers(into.Plan)
+		}
+		shared, err = p.shared, p.shared.Add(ctx, rows.Block, rows.Within, rows.Count, func(plan *engine.Shared) bool { return wants[plan] })
+	}
+	for i := 0; i < len(to) && err == nil; i++ {
+		err = to[i].do(ctx, func(ctx context.Context) error {
+			if cube.Answers(to[i].Plan) {
+				return to[i].Sum.ScanCube(ctx, cube)
 			}
-			return into.Sum.Scan(ctx, b, within)
-		}), sql.Pause(ctx))
+			return to[i].Sum.ScanRest(ctx, shared, rows.Block, rows.Within)
+		})
 	}
+	if err == nil && shared != nil && shared.IsFull() {
+		return p.flush(ctx)
+	}
+	return err
+}
+
+// flush gives the sinks what the shared scan has for them.
+func (p *pouring) flush(ctx context.Context) error {
+	if p.shared == nil {
+		return nil
+	}
+	err := p.shared.Seal(ctx)
+	for i := 0; i < len(p.sinks) && err == nil; i++ {
+		if into := p.sinks[i]; p.shared.HasStatesFor(into.Sum) {
+			into.Shared, err = true, into.do(ctx, func(ctx context.Context) error { return into.Sum.MergeShared(ctx, p.shared) })
+		}
+	}
+	p.release()
+	p.shared = nil
 	return err
 }

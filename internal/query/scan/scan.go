@@ -101,7 +101,7 @@ type Job struct {
 	Spreader Spreader
 	// Held says that the result must be of the very snapshots that were given, and not of later ones.
 	Held bool
-	// Hedge says that another node is working on the same.
+	// Hedge says that another node is working on the same, or that the job is for an instalment. It neither gets a view nor waits for one.
 	Hedge bool
 	// ForRule says that the cluster itself evaluates a rule, which is unknown without an answer.
 	ForRule bool

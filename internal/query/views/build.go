@@ -47,14 +47,31 @@ func (s *buildStep) build() error {
 	if len(needs) == 0 {
 		return nil
 	}
+	needs, followers = s.limits.NextNeeds(needs, followers, site, s.pace, s.room)
+	s.noteChosen(needs)
 	if some, err := s.buildFromMemory(slices.Concat(needs, followers)); some || err != nil {
 		return err
 	}
 	return s.carryOut(s.policy.Build(needs, followers, site, s.pace, s.room, at))
 }
 
+// noteChosen lets the queries of the turn's other views know that they have longer to wait.
+func (s *buildStep) noteChosen(needs []*policy.Need) {
+	s.set.mu.Lock()
+	defer s.set.mu.Unlock()
+	for _, d := range s.demands {
+		if d.turn == s.turn {
+			d.of.passedOver = true
+		}
+	}
+	for _, n := range needs {
+		s.demands[n.Index].of.passedOver = false
+	}
+}
+
 func (s *buildStep) needOf(i int, site policy.Site, now time.Time) *policy.Need {
 	d := &s.demands[i]
+	d.KeyValues = s.draft.Shared(d.id).KeyValues()
 	n := s.limits.NeedOf(&d.View, s.panesOf(d.id), site, s.pace, now)
 	n.Index = i
 	if series := s.limits.SeriesOf(&d.View); series != nil {
@@ -80,7 +97,10 @@ func (s *buildStep) buildFromMemory(needs []*policy.Need) (some bool, err error)
 			return kept
 		})
 	}
-	return s.draft.FoldKept(wants, s.limits.FoldRows(s.room))
+	if !policy.FoldsFirst(needs, s.draft.CanFold(wants[0])) {
+		return false, nil
+	}
+	return s.draft.FoldKept(wants, s.limits.FoldRows(s.room), s.turn != policy.Turn(policy.ShortWindow))
 }
 
 // carryOut makes the ordered panes. If one way fails for want of memory, the next step takes another.
@@ -155,12 +175,13 @@ func (s *buildStep) bulk(b *build.Builder, panes []policy.PaneOrder) (done bool,
 }
 
 func (s *buildStep) sweep(b *build.Builder, panes []policy.PaneOrder) (done bool, err error) {
+	views := len(slices.CompactFunc(slices.Clone(panes), func(a, b policy.PaneOrder) bool { return a.Need == b.Need }))
 	s.tasksBegan = time.Now()
 	swept, err := b.Sweep(s.ctx, s.ordersOf(panes), build.SweepLimits{
-		Passes: s.room.Slots, PassRows: s.limits.PassRows(), IsStable: s.limits.IsStable, RemnantWidth: s.limits.NarrowestSlice,
+		Passes: s.room.Slots, PassRows: s.limits.PassRows(views), IsStable: s.limits.IsStable, RemnantWidth: s.limits.NarrowestSlice,
 	})
-	if errors.Is(err, budget.ErrTooLarge) || errors.Is(err, budget.ErrBusy) || scan.IsLasting(err) {
-		s.pace.SweepFailed(time.Now())
+	if lackedMemory := errors.Is(err, budget.ErrTooLarge) || errors.Is(err, budget.ErrBusy); lackedMemory || scan.IsLasting(err) {
+		s.pace.SweepFailed(views, lackedMemory, time.Now())
 		return false, nil
 	}
 	if err == nil {

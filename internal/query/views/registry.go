@@ -24,6 +24,8 @@ type view struct {
 	standby bool
 	// A build is due while buildsDone is below buildsWanted.
 	buildsWanted, buildsDone uint64
+	// passedOver is set if the latest step of its builder left it for later.
+	passedOver bool
 	// spreader, which is that of one of its runs, has other nodes help to build a long view. It may be nil.
 	spreader      scan.Spreader
 	spreaderBytes int64

@@ -3,6 +3,7 @@ package views
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/lanternwatch/shardlog/internal/admit/sched"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
@@ -14,14 +15,14 @@ import (
 // This file is for jobs that are WarmOnly.
 
 // IsCold reports whether the shards have been queried here, and none has a built view for the plan or summaries in its place. Such a
-// job can be refused before it reads the log, and before it has a view made that its tenant has no room to wait for.
+// job can be refused before it reads the log. A panel that has no view goes on, so that it joins the builds under way though it is refused.
 func (m *Manager) IsCold(id shard.DatasetID, shards []logtypes.Shard, plan *sql.Plan) (cold bool) {
 	plans := viewedPlans(plan)
 	for key := range m.groupsOf(id, shards) {
 		m.mu.RLock()
 		set := m.sets[key]
 		m.mu.RUnlock()
-		if set != nil && slices.ContainsFunc(plans, set.isWarmFor) {
+		if set != nil && slices.ContainsFunc(plans, func(p *sql.Plan) bool { return !set.isColdFor(p) }) {
 			return false
 		}
 		cold = cold || set != nil
@@ -29,11 +30,14 @@ func (m *Manager) IsCold(id shard.DatasetID, shards []logtypes.Shard, plan *sql.
 	return cold
 }
 
-func (set *viewSet) isWarmFor(plan *sql.Plan) bool {
+func (set *viewSet) isColdFor(plan *sql.Plan) bool {
 	set.mu.Lock()
 	defer set.mu.Unlock()
 	v := set.find(plan)
-	return v != nil && (v.NeedsNone || v.Active && !v.Cold)
+	if v != nil && (v.NeedsNone || v.Summarized || v.Active) {
+		return !v.NeedsNone && !v.Summarized && v.Cold
+	}
+	return !set.capacity.MayTake(plan, time.Now())
 }
 
 // readWarm is read for a query that may wait for an advance, as any must after a delete, but for no build.

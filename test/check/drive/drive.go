@@ -214,7 +214,11 @@ func (d *Driver) clients(l *lane, withWriters bool) []client {
 	if l.Standard == nil {
 		clients = append(clients, sometimes(200*time.Millisecond, 16, d.readInScans))
 	}
-	return append(clients, d.furtherClients(l, withWriters)...)
+	clients = append(clients, d.furtherClients(l, withWriters)...)
+	if l.Standard != nil && slices.Contains(d.cfg.Also, history.Crowds) {
+		clients = append(clients, sometimes(time.Second, 4, d.readInInstalments))
+	}
+	return clients
 }
 
 // Start runs the clients, or only those that read, until stop is called.

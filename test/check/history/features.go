@@ -13,11 +13,12 @@ const (
 	Replacements = "replacements" // of all events, beside batches and each other
 	Marks        = "marks"        // events with ids and keyed requests that come again, however late
 	Samples      = "samples"      // of metrics, which come again by remote write and OTLP, and are read in PromQL and SQL
+	Crowds       = "crowds"       // panels that differ only in a filter, and answers in instalments
 	Summaries    = "summaries"    // aggregations that summaries answer, with derived fields and weights
 )
 
 // Features lists them all.
-var Features = []string{Search, Derived, Weights, Tails, Sources, Replacements, Marks, Samples, Summaries}
+var Features = []string{Search, Derived, Weights, Tails, Sources, Replacements, Marks, Samples, Summaries, Crowds}
 
 // FromSummaries is the Message of an Explain that was told of summaries.
 const FromSummaries = "from summaries"

@@ -151,10 +151,14 @@ type Query struct {
 	Audit        bool          `json:",omitzero"`
 	Flood        bool          `json:",omitzero"` // it is one of too many
 	Scans        int           `json:",omitzero"` // how it is asked in several scans, as the model says
+	Instalment   int           `json:",omitzero"` // which of an answer's instalments it is, from 1, or WholeAfterInstalments
 	KnownField   string        `json:",omitzero"` // one that it names, and that must not be called unknown
 	Search       *Where        `json:",omitzero"` // words that its events must have
 	Measure      string        `json:",omitzero"` // the feature whose two aggregates it has too
 }
+
+// WholeAfterInstalments is the Instalment of an answer that came after some.
+const WholeAfterInstalments = -1
 
 // A Stay is one life of a tenant, from its creation to its drop. The next has the same name where that is safe.
 type Stay struct {

@@ -109,6 +109,9 @@ func Judge(ops []*history.Op) *Verdict {
 	if n := v.counters()["log_disagreements_total"]; n > 0 {
 		v.violate(history.Keys, fmt.Sprintf("log replicas found %v times that their keys or verdicts differ from their peers'", n))
 	}
+	if slices.Contains(v.also, history.Crowds) {
+		v.requireCrowds()
+	}
 	v.checkValid()
 	slices.SortStableFunc(v.Violations, func(a, b Violation) int { return cmp.Compare(a.at(), b.at()) })
 	return v

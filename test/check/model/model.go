@@ -68,8 +68,11 @@ func Datasets(seed int, also []string) []*Dataset {
 	} {
 		t := tenants[i]
 		d.Tenant, d.Name, d.Standard, d.Rules = t.Name, workload.Dataset, t, rules(t)
+		if d.Watches != nil && slices.Contains(also, history.Crowds) {
+			d.Watches = slices.Concat(d.Watches, crowdWatches())
+		}
 		if d.Watches != nil {
-			d.Rules = watchedRules()
+			d.Rules = rulesOf(d.Watches)
 		}
 		all = append(all, d)
 	}

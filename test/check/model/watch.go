@@ -28,7 +28,7 @@ func (x Watch) At(rule int, now history.Time) *history.Query {
 	return &history.Query{Rule: rule, From: to - x.Span.Milliseconds(), To: to}
 }
 
-func watchedRules() (rules []w.Query) {
+func rulesOf(watches []Watch) (rules []w.Query) {
 	for _, x := range watches {
 		rules = append(rules, x.query)
 	}
@@ -88,4 +88,21 @@ func newWatches() []Watch {
 		{1 * s, 60 * s, 0, w.Query{Aggregates: of(count, only(count, failed), last(10*s, count), last(10*s, only(count, failed)))}}, // a burn rate
 		{3 * s, 40 * s, 0, w.Query{By: w.Region, Aggregates: of(last(5*s, users), last(20*s, p99), last(20*s, most), floatSum)}},
 	}
+}
+
+// crowdWatches differ only in their filters, of which some lie within each other, some overlap and some are apart.
+func crowdWatches() (all []Watch) {
+	atLeast := func(duration w.Code) w.Condition {
+		return w.Condition{Field: w.Duration, Op: w.AtLeast, Value: duration}
+	}
+	service := func(number w.Code) w.Condition { return w.Condition{Field: w.Service, Op: w.Equal, Value: number} }
+	aggregates := []w.Aggregate{
+		{Func: w.Count}, {Func: w.Avg, Field: w.Duration}, {Func: w.Ratio, Filter: w.Condition{Field: w.Status, Op: w.AtLeast, Value: 500}},
+		{Func: w.Distinct, Field: w.User}, {Func: w.Percentile, Field: w.Duration, P: 0.9}, {Func: w.Max, Field: w.Bytes},
+	}
+	for i, filter := range []w.Condition{atLeast(5000), atLeast(20_000), atLeast(60_000), service(0), service(1)} {
+		q := w.Query{Bucket: 5 * time.Second, By: w.Level, Where: []w.Condition{filter}, Aggregates: aggregates[i%2 : 5+i%2]}
+		all = append(all, Watch{3 * time.Second, 40 * time.Second, 0, q})
+	}
+	return all
 }

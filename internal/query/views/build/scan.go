@@ -82,8 +82,13 @@ type sources struct {
 	places map[*shard.Block]int
 	first  int
 	loaded []engine.Block
-	// cubes has those of the loaded parts that many views read.
-	cubes map[scan.Part]*engine.Cube
+	// common has the work that views share over each of the loaded parts.
+	common map[scan.Part]commonWork
+}
+
+type commonWork struct {
+	cube   *engine.Cube
+	shared *engine.SharedScan
 }
 
 func (from *sources) blockOf(part scan.Part) (b engine.Block, isLoaded bool) {
@@ -160,35 +165,45 @@ func (b *Builder) scanBatch(ctx context.Context, panes []*pane, from *sources, b
 	for _, part := range batch {
 		rows += part.Rows() * int64(views)
 	}
-	if err := b.makeCubes(panes, from, urgency*rows); err != nil {
+	if err := b.shareWork(panes, from, urgency*rows); err != nil {
 		return err
 	}
 	return b.Draft.RunTasks(tasks, urgency*rows)
 }
 
-func (b *Builder) makeCubes(panes []*pane, from *sources, rows int64) error {
-	plans := map[*recipe][]*sql.Plan{}
+func (b *Builder) shareWork(panes []*pane, from *sources, rows int64) error {
+	byRecipe := map[*recipe][]*pane{}
 	for _, p := range panes {
-		plans[p.from] = append(plans[p.from], p.target.Plan)
+		byRecipe[p.from] = append(byRecipe[p.from], p)
 	}
 	var parts []scan.Part
-	var readers [][]*sql.Plan
-	for r := range plans {
+	var readers [][]*pane
+	for r := range byRecipe {
 		for _, part := range r.parts {
 			if _, isLoaded := from.blockOf(part); isLoaded && b.Scanner.MayPayForCube(part.Rows()) {
-				parts, readers = append(parts, part), append(readers, plans[r])
+				parts, readers = append(parts, part), append(readers, byRecipe[r])
 			}
 		}
 	}
-	cubes := make([]*engine.Cube, len(parts))
+	common := make([]commonWork, len(parts))
 	err := b.Draft.Together(len(parts), rows, func(ctx context.Context, i int) (err error) {
-		loaded, _ := from.blockOf(parts[i])
-		cubes[i], err = engine.NewCube(ctx, readers[i], loaded, parts[i].Within, b.Draft.SmallCubes)
+		c, part := &common[i], parts[i]
+		loaded, _ := from.blockOf(part)
+		c.cube, err = engine.NewCube(ctx, sql.Map(readers[i], func(p *pane) *sql.Plan { return p.target.Plan }), loaded, part.Within, b.Draft.SmallCubes)
+		var others []*engine.Shared
+		for _, p := range readers[i] {
+			if !c.cube.Answers(p.target.Plan) {
+				others = append(others, b.Draft.Shared(p.View))
+			}
+		}
+		if err == nil {
+			c.shared, err = engine.ShareScan(ctx, others, loaded, part.Within, part.Rows(), b.Draft.SmallCubes)
+		}
 		return err
 	})
-	from.cubes = map[scan.Part]*engine.Cube{}
+	from.common = map[scan.Part]commonWork{}
 	for i, part := range parts {
-		from.cubes[part] = cubes[i]
+		from.common[part] = common[i]
 	}
 	return err
 }
@@ -205,11 +220,16 @@ func (b *Builder) fill(ctx context.Context, p *pane, from *sources, sum *engine.
 	}
 	for i := 0; i < len(p.from.parts) && err == nil; i++ {
 		part := p.from.parts[i]
-		if cube := from.cubes[part]; cube.Answers(p.target.Plan) {
+		common := from.common[part]
+		if common.shared.HasStatesFor(sum) {
+			p.Note(tally.PaneShared)
+			b.Draft.Counts.Add(tally.PaneShared, 1)
+		}
+		if common.cube.Answers(p.target.Plan) {
 			p.Note(tally.PaneFromCube)
-			err, span = sum.ScanCube(ctx, cube), grid.Hull(span, part.Within)
+			err, span = sum.ScanCube(ctx, common.cube), grid.Hull(span, part.Within)
 		} else if loaded, isLoaded := from.blockOf(part); isLoaded {
-			err, span = sum.Scan(ctx, loaded, part.Within), grid.Hull(span, part.Within)
+			err, span = sum.ScanShared(ctx, common.shared, loaded, part.Within), grid.Hull(span, part.Within)
 		}
 	}
 	if t := from.outliers; t != nil && from.first == 0 && err == nil {

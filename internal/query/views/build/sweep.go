@@ -179,15 +179,27 @@ func (w *sweeper) makePass(ctx context.Context, p *pass) error {
 	defer slot.Release()
 	err := slot.Acquire(ctx)
 	ctx = slot.Polite(ctx)
-	for i := 0; i < len(p.portions) && err == nil; i++ {
-		err = w.Scanner.Pour(ctx, p.portions[i].Block, p.portions[i].Within, int64(p.portions[i].Only.Len()), sinks)
+	if err == nil {
+		err = w.Scanner.PourRows(ctx, w.memory, sql.Map(p.portions, func(p state.Portion) scan.Rows {
+			return scan.Rows{Block: p.Block, Within: p.Within, Count: int64(p.Only.Len())}
+		}), sinks)
 	}
 	for i, into := range sinks {
+		if into.Shared {
+			w.noteShared(p.panes[i])
+		}
 		if err == nil && !into.Failed && (leaves[i] || !w.leaveOpen(p.panes[i], into.Sum)) {
 			err = into.Do(ctx, func(ctx context.Context) error { return w.seal(ctx, p, p.panes[i], into.Sum, leaves[i]) })
 		}
 	}
 	return err
+}
+
+func (w *sweeper) noteShared(p *pane) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	p.Note(tally.PaneShared)
+	w.Draft.Counts.Add(tally.PaneShared, 1)
 }
 
 func (w *sweeper) partialFor(p *pane, empty bool) *engine.Partial {

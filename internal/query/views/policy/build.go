@@ -45,6 +45,8 @@ type BuildPace struct {
 	Careful bool
 	// sweepCost is how many seconds sweepWork took in the last sweep, and at least one.
 	sweepCost float64
+	// sweepBytes is how many times as much memory sweeps have turned out to take as was guessed.
+	sweepBytes int64
 	// bulkRows is the size of the next bulk step.
 	bulkRows int64
 	// These are in the future after a failure.
@@ -52,7 +54,9 @@ type BuildPace struct {
 }
 
 // NewBuildPace is for a builder that has yet to take a step.
-func (z *Limits) NewBuildPace() BuildPace { return BuildPace{BlocksAtOnce: z.stepBlocks, sweepCost: 1} }
+func (z *Limits) NewBuildPace() BuildPace {
+	return BuildPace{BlocksAtOnce: z.stepBlocks, sweepCost: 1, sweepBytes: 1}
+}
 
 // TooManyBlocks is told that so many did not fit in memory together.
 func (p *BuildPace) TooManyBlocks(blocks int) { p.BlocksAtOnce = blocks / 2 }
@@ -63,10 +67,22 @@ func (p *BuildPace) Swept(rows, work int64, used time.Duration) {
 }
 
 // SweepFailed has builds scan for a while. That takes less memory, and tells which view is at fault.
-func (p *BuildPace) SweepFailed(now time.Time) { p.sweepsFrom = now.Add(failurePause) }
+// One of many views that lacked memory is tried again with fewer.
+func (p *BuildPace) SweepFailed(views int, lackedMemory bool, now time.Time) {
+	if lackedMemory && views > leastSwept && p.sweepBytes < maxSweepBytes {
+		p.sweepBytes *= 2
+	} else {
+		p.sweepsFrom = now.Add(failurePause)
+	}
+}
 
-// PassRows is about how many rows one pass of a sweep takes.
-func (z *Limits) PassRows() int64 { return z.stepRows / 2 }
+// PassRows is about how many rows one pass of a sweep takes for so many views. Each view of a crowd has work for each pass, but shares that for each row.
+func (z *Limits) PassRows(views int) int64 {
+	if views > coldPanels/2 {
+		return 4 * z.stepRows
+	}
+	return z.stepRows / 2
+}
 
 // FoldRows is how many kept rows one step of a builder folds.
 func (z *Limits) FoldRows(room Room) int64 {
@@ -112,6 +128,7 @@ type Need struct {
 	edgeUntil int64
 	// Panes up to fineUntil must be narrow. It is the end of time for a view that is not swept.
 	fineUntil int64
+	cost      costClass
 }
 
 // NeedOf finds a view's holes.
@@ -124,7 +141,7 @@ func (z *Limits) NeedOf(v *View, panes []meta.Pane, site Site, p *BuildPace, now
 	if v.Cold {
 		n.extent.edgeUntil = math.MinInt64 // Any pane will do at first. A later build makes the edge fine.
 	}
-	n.Holes = z.holesOf(panes, n.extent)
+	n.Holes, n.cost = z.holesOf(panes, n.extent), v.costBy(panes, site, now)
 	return n
 }
 
@@ -191,7 +208,7 @@ func (z *Limits) Build(needs, followers []*Need, site Site, pace *BuildPace, roo
 	}
 	needs = append(needs, slices.DeleteFunc(followers, func(n *Need) bool { return !n.Slices.Equal(needs[0].Slices) })...)
 	p := &planner{
-		Limits: z, site: site, needs: needs, sweepCost: pace.sweepCost,
+		Limits: z, site: site, needs: needs, sweepCost: pace.sweepCost, leastSwept: sweptTogether(len(needs), room),
 		rowsLeft: room.rowsAtOnce, rowsAtOnce: room.rowsAtOnce, mostTasks: int64(room.Budget) / taskBytes,
 	}
 	// The view that has waited longest leads, and those that came later share its pass from where that is. If

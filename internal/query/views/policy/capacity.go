@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/lanternwatch/shardlog/internal/sql"
 )
 
 // A set's upkeep is its rows times its views, and an incident multiplies both. An advance that takes longer than its rows took to come
@@ -19,8 +21,9 @@ const (
 	// leastPanels are never dropped.
 	leastPanels = 32
 	// No new panel joins coldPanels that are being built. They would all be done later, and those that wait would time out.
-	coldPanels  = 48
-	slowAdvance = 2 * time.Second
+	// Panels with the same keys share most of their work, so each after the first counts for one part in sharedDiscount.
+	coldPanels, sharedDiscount = 48, 16
+	slowAdvance                = 2 * time.Second
 	// The limit is cut at most once in cutEvery, and ends once it has refused nothing for limitLasts.
 	cutEvery, limitLasts = time.Second, time.Minute
 	// Once all of its panels are built, it rises by risePanels in each riseEvery, or in busyRiseEvery if the machine has no time to spare.
@@ -38,7 +41,7 @@ type Capacity struct {
 	cut, changed, needed time.Time
 	// ease is above zero if the machine has mostly had time to spare when panels were refused lately. One reading would often find a lull.
 	ease int
-	// queued is when a new panel last had to wait for its turn to be built.
+	// queued is when a new panel last had to wait for its turn to be built, or a crowd of them was being built.
 	queued time.Time
 }
 
@@ -50,6 +53,14 @@ func (c *Capacity) isLimited(now time.Time) bool { return now.Sub(c.needed) < li
 // PacesBuilds reports whether the set's panels are a crowd's, whose builds could use every processor for a minute.
 func (c *Capacity) PacesBuilds(now time.Time) bool {
 	return c.isLimited(now) || now.Sub(c.queued) < crowdedGrace
+}
+
+// IsCrowd reports whether a tenant with so many jobs on a node has more than a few dashboards opening. Builds then cost far less than scans.
+func IsCrowd(jobs int) bool { return jobs > coldPanels }
+
+// MayTake reports whether a query that is about to be refused is worth offering a view all the same.
+func (c *Capacity) MayTake(plan *sql.Plan, now time.Time) bool {
+	return slides(plan, mediumWindow) && !slides(plan, shortWindow) && !c.isLimited(now)
 }
 
 // Excludes reports whether the view, if it is not built yet, may be the next to be dropped.
@@ -88,21 +99,31 @@ func (c *Capacity) hasRoomFor(panel *Candidate, at Moment) bool {
 	if c.isLimited(at.Now) && !c.allowsMore(active, at) {
 		return false
 	}
-	building := 0
-	for _, v := range active {
-		// Long windows are built after the others, and a view that was taken over has no query yet.
-		if v.Cold && v.Length() == MediumWindow && !v.Opened.IsZero() {
-			building++
-		}
-	}
-	if !panel.New || building < coldPanels || panel.Scan(panel.Plan.Range) <= refusedScan {
+	panels, families := beingBuilt(active)
+	full := families+(panels-families)/sharedDiscount >= coldPanels
+	if !panel.New || !full && panels < crowdPanels || panel.Scan(panel.Plan.Range) <= refusedScan {
 		return true
 	}
 	if !c.PacesBuilds(at.Now) {
 		c.crowdBegan = at.Now.Add(-crowdGathers)
 	}
 	c.queued = at.Now
-	return false
+	return !full
+}
+
+// beingBuilt counts the panels that await their first build, and their distinct keys.
+func beingBuilt(active []*View) (panels, families int) {
+	seen := map[uint64]bool{}
+	for _, v := range active {
+		// Long windows are built after the others, and a view that was taken over has no query yet.
+		if v.Cold && v.Length() == MediumWindow && !v.Opened.IsZero() {
+			panels++
+			if v.Keys == 0 || !seen[v.Keys] {
+				families, seen[v.Keys] = families+1, true
+			}
+		}
+	}
+	return panels, families
 }
 
 // allowsMore is for a set that is limited, and may raise the limit.
@@ -126,6 +147,11 @@ func (c *Capacity) allowsMore(active []*View, at Moment) bool {
 
 // review may cut the limit, and returns the panels that must go.
 func (c *Capacity) review(r Review, at Moment) (excess []int) {
+	if c.PacesBuilds(at.Now) {
+		if panels, _ := beingBuilt(r.Active); panels >= coldPanels {
+			c.queued = at.Now
+		}
+	}
 	now, slow, asking := at.Now, r.Occasion == AfterSlowAdvance, c.PacesBuilds(at.Now)
 	// Unless rules are late because of a surge, only a crowd that is still asking for more has to make room.
 	cuts := (slow || r.Occasion == MachineFull && (r.Surge || asking)) && now.Sub(c.cut) >= cutEvery

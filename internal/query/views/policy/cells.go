@@ -27,7 +27,9 @@ type planner struct {
 	// mostTasks bounds the cells times the views.
 	mostTasks int64
 	sweepCost float64
-	done      bool
+	// leastSwept cells are taken whatever their rows, as long as they are all swept.
+	leastSwept int
+	done       bool
 }
 
 // visit splits a range, which lies within a cell of widths[level] or is all time, until
@@ -120,5 +122,5 @@ func (p *planner) take(c cell, rows int64) {
 		return
 	}
 	p.cells, p.rowsLeft = append(p.cells, c), p.rowsLeft-rows
-	p.done = p.rowsLeft <= 0 || len(p.cells) == maxCells || int64(len(p.cells)*len(p.needs)) >= p.mostTasks
+	p.done = p.rowsLeft <= 0 && (!c.swept || len(p.cells) >= p.leastSwept) || len(p.cells) == maxCells || int64(len(p.cells)*len(p.needs)) >= p.mostTasks
 }

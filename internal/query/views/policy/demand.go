@@ -2,9 +2,12 @@ package policy
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"slices"
 	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/query/views/grid"
@@ -61,6 +64,11 @@ type View struct {
 	Stride int64
 	// Bucket is the width of the narrowest buckets of time that the plan groups by.
 	Bucket int64
+	// Keys is a hash of what a panel groups by, and KeepsValues says that an aggregate of it keeps every value. Admit sets them.
+	Keys        uint64
+	KeepsValues bool
+	// KeyValues counts the values that the node has seen of its only key. It is set only for a build.
+	KeyValues int
 	// Runs counts the runs since the query last paused for longer than its view would live.
 	Runs int
 	// Opened is when a query last asked for the view to be made here. It is zero for a view that was taken over.
@@ -85,6 +93,14 @@ type View struct {
 // NewView is for a query's first run, which Note must be told of too.
 func NewView(plan *sql.Plan) View {
 	return View{Window: plan.Range, Now: plan.Now, Bucket: bucketOf(plan), Runs: 1}
+}
+
+// describe notes what a build of the view will cost, and may share with others.
+func (v *View) describe(plan *sql.Plan) {
+	v.Keys = xxh3.HashString(fmt.Sprint(plan.Keys))
+	v.KeepsValues = slices.ContainsFunc(plan.Aggs, func(a *sql.Agg) bool {
+		return slices.Contains([]sql.AggFunc{sql.AggCountDistinct, sql.AggPercentileDisc, sql.AggPercentileCont, sql.AggMode, sql.AggCollect}, cmp.Or(a.Of, a.Func))
+	})
 }
 
 // Matches reports whether a plan's window is likely the view's, a while later.

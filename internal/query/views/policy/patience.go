@@ -14,6 +14,8 @@ const (
 	rateSpan = 10 * time.Second
 	// A build is taken to get speedUp times as fast, as others end.
 	speedUp = 2
+	// A view that is passed over waits for the cheaper ones, and then takes longer than they did.
+	passedOverFactor = 6
 	// An advance leaves the next one more rows the longer it takes. The two are taken to need advanceFactor times its age.
 	advanceFactor = 3
 	// No query begins to wait for a first build among maxWaiters. Alerts may among twice as many.
@@ -65,6 +67,8 @@ type Progress struct {
 	Queued bool
 	Turn   Turn
 	Rate   BuildRate
+	// PassedOver says that cheaper views are built first, and so set the Rate.
+	PassedOver bool
 	// AdvanceAge is that of the advance under way, or zero. NeedsAdvance says that the view can't be built before it ends.
 	AdvanceAge   time.Duration
 	NeedsAdvance bool
@@ -164,6 +168,9 @@ func expectedWait(q *Query, w *Wait, p Progress, rows int64, now time.Time) (wai
 		wait = advanceFactor * p.AdvanceAge
 	}
 	if q.Cold || w.For == BuildEnd {
+		if p.PassedOver {
+			rows *= passedOverFactor
+		}
 		wait += p.Rate.timeFor(rows, p.Turn, now) / speedUp
 	}
 	if q.Length == ShortWindow { // It may get a place to scan first.

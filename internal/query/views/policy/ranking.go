@@ -119,6 +119,16 @@ func (c *Candidate) expectedRuns(v *View) int {
 	return 0
 }
 
+// joinsBuild reports whether a new query that came alone is like the panels that are being built. It costs less among them than in
+// a scan of its own. In a crowd, each dashboard's first panels would otherwise scan, and together take as long as the build.
+func (c *Candidate) joinsBuild() bool {
+	if !slides(c.Plan, mediumWindow) || c.Plan.Bytes > ordinaryPlanBytes || c.Active == nil {
+		return false
+	}
+	panels, _ := beingBuilt(c.Active())
+	return panels >= dashboardPanels && c.Scan(c.Plan.Range) > refusedScan
+}
+
 // ResumeWithin is how long the dashboards that were open before a restart take to come again.
 const ResumeWithin = time.Minute
 
@@ -147,6 +157,9 @@ func AwaitsCompany(scan func() int64, at Moment) bool { return at.CPU >= Busy &&
 // Admit implements Policy.
 func (z *Limits) Admit(v *View, c Candidate, set *Capacity, at Moment) Admission {
 	runs := c.expectedRuns(v)
+	if runs == 0 && c.joinsBuild() {
+		runs = 1
+	}
 	priced := *v
 	if runs > 0 && (at.frugal() || c.Early) {
 		priced.Scan = max(c.Scan(c.Plan.Range), 1)
@@ -165,6 +178,7 @@ func (z *Limits) Admit(v *View, c Candidate, set *Capacity, at Moment) Admission
 			return CrowdedOut
 		}
 	}
+	v.describe(c.Plan)
 	return Admitted
 }
 

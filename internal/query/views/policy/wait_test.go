@@ -49,6 +49,18 @@ func TestAQueryWhoseBuildCannotEndInTimeIsRefusedAtOnce(t *testing.T) {
 	}
 }
 
+func TestAQueryWhoseViewIsPassedOverExpectsALongerWait(t *testing.T) {
+	const rows = 16 * creditRows
+	for _, passedOver := range []bool{false, true} {
+		q := coldPanel(rows, manyWaiters+1)
+		p := progressOf(q, rows, time.Hour)
+		p.PassedOver = passedOver
+		if order := Normal().Patience(q, new(Wait), p, Moment{Now: noon, CPU: Busy}); order.Refuse != passedOver {
+			t.Errorf("passed over %v, the order is %+v", passedOver, order)
+		}
+	}
+}
+
 func TestARuleIsNotRefusedForItsExpectedWait(t *testing.T) {
 	for _, forRule := range []bool{false, true} {
 		q := coldPanel(creditRows, manyWaiters+1)

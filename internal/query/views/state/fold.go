@@ -54,6 +54,8 @@ type batch struct {
 	views []ViewID
 	panes []*pane
 	cube  *engine.Cube
+	// shared is for the views that the cube does not answer.
+	shared *engine.SharedScan
 }
 
 func (d *Draft) foldAll(folds []fold) error {
@@ -87,6 +89,15 @@ func (d *Draft) foldAll(folds []fold) error {
 	err := d.Together(len(batches), rows, func(ctx context.Context, i int) (err error) {
 		b := batches[i]
 		b.cube, err = engine.NewCube(ctx, b.plans, b.rows[0].Block, b.rows[0].Within, d.SmallCubes)
+		var others []*engine.Shared
+		for i, v := range b.views {
+			if !b.cube.Answers(b.plans[i]) {
+				others = append(others, d.Shared(v))
+			}
+		}
+		if err == nil {
+			b.shared, err = engine.ShareScan(ctx, others, b.rows[0].Block, b.rows[0].Within, RowsOf(b.rows), d.SmallCubes)
+		}
 		return err
 	})
 	if err != nil {
@@ -103,11 +114,15 @@ func (d *Draft) foldAll(folds []fold) error {
 
 func (d *Draft) fold(ctx context.Context, b *batch, i int, sum *engine.Partial) (err error) {
 	rows, p := b.rows[0], b.panes[i]
+	if b.shared.HasStatesFor(sum) {
+		d.Counts.Add(tally.PaneShared, 1)
+		p.history = p.history.With(tally.PaneShared)
+	}
 	if b.cube.Answers(b.plans[i]) {
 		d.Counts.Add(tally.PaneFromCube, 1)
 		p.history, err = p.history.With(tally.PaneFromCube), sum.ScanCube(ctx, b.cube)
 	} else {
-		p.history, err = p.history.With(tally.PaneFolded), sum.Scan(ctx, rows.Block, rows.Within)
+		p.history, err = p.history.With(tally.PaneFolded), sum.ScanShared(ctx, b.shared, rows.Block, rows.Within)
 	}
 	if err != nil {
 		return err
@@ -127,25 +142,44 @@ type Want struct {
 
 // FoldKept gives views the wanted panes that the closed segments can make, up to about so many rows in all. It reports whether
 // there were any. It finishes one view before the next, so that each query can go on as soon as possible.
-func (d *Draft) FoldKept(wants []Want, rows int64) (some bool, err error) {
+// With together it finishes one segment before the next instead, so that the views share their work on it.
+func (d *Draft) FoldKept(wants []Want, rows int64, together bool) (some bool, err error) {
 	var folds []fold
-	closed, valid := d.closed(), d.paneTimes()
+	begun := map[sql.Range]bool{}
 	for _, w := range wants {
 		f := fold{view: w.View}
-		for _, hole := range w.Holes {
-			if at, cut := slices.BinarySearchFunc(closed, hole.Min, segment.compare); cut && hole.Min == w.Start {
-				hole.Min = closed[at].times.Min
+		for _, from := range d.foldable(w) {
+			if rows <= 0 && !begun[from.times] {
+				continue
 			}
-			kept, _ := d.coverKept(hole.Intersect(valid), d.views[w.View].needs, valid.Min)
-			for i := 0; i < len(kept) && rows > 0; i++ {
-				f.segments, rows = append(f.segments, kept[i]), rows-int64(kept[i].len())-meta.RowsPerBlock
-				c := d.edit(w.View)
-				c.panes = slices.DeleteFunc(c.panes, func(old *pane) bool { return old.times == kept[i].times })
+			cost := int64(from.len()) + meta.RowsPerBlock
+			if together && !begun[from.times] {
+				cost, begun[from.times] = cost*int64(len(wants)), true
+			} else if together {
+				cost = 0
 			}
+			f.segments, rows = append(f.segments, from), rows-cost
+			c := d.edit(w.View)
+			c.panes = slices.DeleteFunc(c.panes, func(old *pane) bool { return old.times == from.times })
 		}
 		if len(f.segments) > 0 {
 			folds = append(folds, f)
 		}
 	}
 	return len(folds) > 0, d.foldAll(folds)
+}
+
+// CanFold reports whether FoldKept would give a view any pane.
+func (d *Draft) CanFold(w Want) bool { return len(d.foldable(w)) > 0 }
+
+func (d *Draft) foldable(w Want) (segments []segment) {
+	closed, valid := d.closed(), d.paneTimes()
+	for _, hole := range w.Holes {
+		if at, cut := slices.BinarySearchFunc(closed, hole.Min, segment.compare); cut && hole.Min == w.Start {
+			hole.Min = closed[at].times.Min
+		}
+		kept, _ := d.coverKept(hole.Intersect(valid), d.views[w.View].needs, valid.Min)
+		segments = append(segments, kept...)
+	}
+	return segments
 }

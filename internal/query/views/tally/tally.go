@@ -15,6 +15,7 @@ const (
 	CaughtUp                       // a view's panes took in the late rows
 	PaneFolded                     // from a segment
 	PaneFromCube                   // one of those, without reading its rows
+	PaneShared                     // one of those, or one that was built or swept, with states that were made once for many views
 	PaneBorrowed                   // from another view
 	PaneBuilt                      // from blocks
 	PaneSwept                      // a minute at once
@@ -52,7 +53,7 @@ const (
 
 // Names has each event's label in the metrics.
 var Names = [NumEvents]string{
-	"served", "served_from_flow", "advanced", "backfilled", "caught_up", "pane_folded", "pane_from_cube", "pane_borrowed",
+	"served", "served_from_flow", "advanced", "backfilled", "caught_up", "pane_folded", "pane_from_cube", "pane_shared", "pane_borrowed",
 	"pane_built", "pane_swept", "pane_swept_from_flow", "pane_swept_in_parts", "pane_built_in_bulk", "pane_repaired", "pane_spoiled",
 	"pane_rolled_up", "pane_consolidated", "converted", "evicted", "shed", "failed", "reset", "audited", "audit_mismatch",
 	"slice_saved", "save_failed", "remnant_saved", "slice_read", "slice_served", "slice_repaired", "slice_unusable",

@@ -55,6 +55,8 @@ interface Call {
   headers?: Record<string, string>;
   /** Sees the last reply before its body is read. */
   onReply?(reply: Response): void;
+  /** Sees each instalment of a query's answer as it comes. */
+  onInstalment?(answer: Answer, since: number): void;
 }
 
 const timeoutMs = 45_000;
@@ -65,7 +67,7 @@ const timeoutMs = 45_000;
  */
 export async function call<T>(
   path: string,
-  {api = 'v1', method = 'GET', body, form, role = 'tenant', signal, headers, onReply}: Call = {},
+  {api = 'v1', method = 'GET', body, form, role = 'tenant', signal, headers, onReply, onInstalment}: Call = {},
 ): Promise<T> {
   const token = role === 'nobody' ? null : tokens.get(role);
   const giveUpAt = performance.now() + timeoutMs;
@@ -93,6 +95,7 @@ export async function call<T>(
     reply = await send();
   }
   onReply?.(reply);
+  if (reply.ok && reply.headers.get('Content-Type') === 'application/x-ndjson') return readInstalments(reply, onInstalment);
   const isJSON = reply.headers.get('Content-Type')?.startsWith('application/json');
   const content = isJSON ? parseJSON(await reply.text()) : undefined;
   if (reply.ok && isJSON) return content;
@@ -106,6 +109,24 @@ export async function call<T>(
     dispatchEvent(new CustomEvent('refused', {detail: message}));
   }
   throw new APIError(message, reply.status);
+}
+
+/** readInstalments returns the whole answer, which is the first line that is no instalment. */
+async function readInstalments(reply: Response, onInstalment: Call['onInstalment']) {
+  const chunks = reply.body!.pipeThrough(new TextDecoderStream()).getReader();
+  const next = () => chunks.read().catch(() => undefined);
+  let unread = '';
+  for (let chunk = await next(); chunk?.value !== undefined; chunk = await next()) {
+    const lines = chunk.value.split('\n');
+    lines[0] = unread + lines[0];
+    unread = lines.pop()!;
+    for (const line of lines.map((text) => parseJSON(text))) {
+      if (line.error) throw new Error(line.error.message);
+      if (!line.instalment) return line;
+      onInstalment?.(line.instalment, Date.parse(line.since));
+    }
+  }
+  throw new Error('The reply broke off before the whole answer had come.');
 }
 
 /** pathOf refuses what is not a name, since one from a link could be "..", and lead to another call. */
@@ -141,7 +162,8 @@ interface Query {
   weighted?: boolean;
 }
 
-export const query = (body: Query, signal?: AbortSignal) => call<Answer>('query', {method: 'POST', body, signal});
+export const query = (body: Query, signal?: AbortSignal, onInstalment?: Call['onInstalment']) =>
+  call<Answer>('query', {method: 'POST', body: onInstalment ? {...body, instalments: true} : body, signal, onInstalment});
 
 export interface Field {
   name: string;

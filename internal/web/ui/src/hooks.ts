@@ -9,6 +9,8 @@ export interface Loaded<T> {
   /** The value and the error are always those of the present inputs. */
   value?: T;
   error?: string;
+  /** Stands in for the first value of the present inputs, until that or an error comes. */
+  preview?: T;
   /** The value for earlier inputs. It is never shown, and only keeps the layout still while the next one loads. */
   placeholder?: T;
   /** The user is waiting for a load, since the inputs have changed or they have asked for one. */
@@ -35,12 +37,20 @@ export interface Tick {
   rest?: number;
 }
 
-/** useLoad runs load whenever inputs change, and again when tick counts, unless a load is under way. */
-export function useLoad<T>(inputs: unknown, load: (signal: AbortSignal) => Promise<T>, tick?: Tick): Loaded<T> {
+/**
+ * useLoad runs load whenever inputs change, and again when tick counts, unless a load is under way.
+ * While there is no value for the inputs, load is given a function with which to show previews.
+ */
+export function useLoad<T>(
+  inputs: unknown,
+  load: (signal: AbortSignal, showPreview?: (value: T) => void) => Promise<T>,
+  tick?: Tick,
+): Loaded<T> {
   const [reloads, setReloads] = useState(0);
   const question = toJSON([inputs]);
   const key = toJSON([question, reloads, tick?.refreshes]);
   const [result, setResult] = useState<{question?: string; key?: string; value?: T; error?: string; asOf: number}>({asOf: 0});
+  const [preview, setPreview] = useState<{key: string; value: T}>();
   const latest = useRef({key: '', restUntil: 0, controller: new AbortController()});
 
   useEffect(() => {
@@ -52,10 +62,17 @@ export function useLoad<T>(inputs: unknown, load: (signal: AbortSignal) => Promi
     const finish = (outcome: {value: T} | {error: string}) => {
       const tookMs = performance.now() - began;
       attempt.restUntil = performance.now() + (tick?.rest ?? 0) * tookMs;
-      if (!attempt.controller.signal.aborted) setResult({question, key, asOf: now() - tookMs, ...outcome});
+      if (attempt.controller.signal.aborted) return;
+      setResult({question, key, asOf: now() - tookMs, ...outcome});
+      setPreview(undefined);
     };
+    const showPreview = (value: T) => {
+      if (!attempt.controller.signal.aborted && attempt.restUntil === Infinity) setPreview({key, value});
+    };
+    const isFirst = result.question !== question || result.value === undefined;
+    setPreview(undefined);
     Promise.resolve(attempt.controller.signal)
-      .then(load)
+      .then((signal) => load(signal, isFirst ? showPreview : undefined))
       .then(
         (value) => finish({value}),
         (error) => finish({error: messageOf(error)}),
@@ -69,6 +86,7 @@ export function useLoad<T>(inputs: unknown, load: (signal: AbortSignal) => Promi
   const answers = result.question === question;
   return {
     value: answers ? result.value : undefined,
+    preview: busy && preview?.key === key ? preview.value : undefined,
     error: busy ? undefined : result.error,
     placeholder: answers ? undefined : result.value,
     busy,
@@ -137,6 +155,8 @@ export function useClock(range: Range, live: boolean, question?: unknown): Clock
 /** Coverage sums up what all the answers behind one panel were computed from. */
 export interface Coverage {
   period: Period;
+  /** Set for a preview, which has only the events from this time on. */
+  since?: number;
   partial: boolean;
   weighted: boolean;
   missingShards: number[];
@@ -157,22 +177,40 @@ export type Ask = (sql: string) => Promise<Answer>;
 /**
  * useAnswers loads a panel's data. Every answer that passes through ask is added to the coverage,
  * which <Answered> shows, so no panel can forget to say that it is partial.
+ *
+ * With newestFirst, load is also run for each instalment of a slow first answer, over the period that this covers.
  */
 export function useAnswers<T>(
   inputs: unknown,
   clock: Clock,
   load: (ask: Ask, period: Period) => Promise<T>,
   unknown_fields?: 'null',
+  newestFirst = false,
 ): Loaded<Covered<T>> {
-  const {period} = clock;
-  const loadCovered = async (signal: AbortSignal) => {
+  type OnInstalment = (answers: Answer[], since: number) => void;
+  /** known answer the first statements that load asks. */
+  const cover = async (period: Period, known: Answer[], signal: AbortSignal, onInstalment?: OnInstalment) => {
     const answers: Answer[] = [];
     const data = await load(async (sql) => {
-      const answer = await query({sql, allow_partial: true, unknown_fields}, signal);
+      const onOwn = onInstalment && ((answer: Answer, since: number) => onInstalment([...answers, answer], since));
+      const answer = known[answers.length] ?? (await query({sql, allow_partial: true, unknown_fields}, signal, onOwn));
       answers.push(answer);
       return answer;
     }, period);
     return {data, coverage: coverageOf(answers, period)};
+  };
+  const loadCovered = (signal: AbortSignal, showPreview?: (value: Covered<T>) => void) => {
+    const {period} = clock;
+    let earliest = Infinity;
+    const preview: OnInstalment = async (known, since) => {
+      // A statement that does not follow the range can have events from outside it.
+      const from = since > period.from && since < period.to ? since : period.from;
+      const covered = await cover({...period, from}, known, signal).catch(() => undefined); // The whole will tell of any error.
+      if (!covered || since > earliest) return;
+      earliest = since;
+      showPreview?.({...covered, coverage: {...covered.coverage, since}});
+    };
+    return cover(period, [], signal, newestFirst && showPreview ? preview : undefined);
   };
   return useLoad([inputs, clock.range], loadCovered, clock.tick);
 }

@@ -28,11 +28,18 @@ interface AwaitProps<T> {
  * one that should have been replaced by now is marked "not current", and one that is never refreshed shows its time.
  */
 export function Await<T>({loaded, selfDated, children}: AwaitProps<T>) {
-  const {value, placeholder, error, busy, asOf, dueAt, paused} = loaded;
+  const {value, preview, placeholder, error, busy, asOf, dueAt, paused} = loaded;
   const isWaiting = paused && !busy;
   const isLate = useHasPassed(dueAt) && !isWaiting;
   const isDated = useHasPassed(selfDated || (dueAt < Infinity && !busy) ? Infinity : asOf + datedAfterMs);
   if (error !== undefined) return <Failure error={`No answer: ${error}`} />;
+  if (value === undefined && preview !== undefined) {
+    return (
+      <div class="awaited" aria-busy>
+        <div class="held">{children(preview, true)}</div>
+      </div>
+    );
+  }
   const isLoading = value === undefined;
   const shown = isLoading ? placeholder : value;
   const mark = isWaiting ? 'paused: ' : isLate ? 'not current: ' : '';
@@ -71,11 +78,16 @@ export function Answered<T>({loaded, quiet, children}: Props<T>) {
               <b>Partial answer.</b> Events are missing from these shards: {clip(coverage.missingShards.join(', '), 200)}.
             </p>
           )}
+          {coverage.since !== undefined && (
+            <p class="notice warn newest" role="status">
+              <b>Only the events since {formatSecond(coverage.since)} UTC so far.</b> The earlier ones are being read…
+            </p>
+          )}
           {coverage.warnings.map((warning) => (
             <p class="notice warn">{clip(warning, 500)}</p>
           ))}
           {children(data, coverage)}
-          {!quiet && <Footnote {...{coverage, isCurrent}} />}
+          {!quiet && coverage.since === undefined && <Footnote {...{coverage, isCurrent}} />}
         </div>
       )}
     </Await>
@@ -102,5 +114,6 @@ export function Unfiltered({fields}: {fields: string[]}) {
 
 /** Nothing stands in for an empty result, which proves nothing if the answer is partial. */
 export function Nothing({coverage}: {coverage: Coverage}) {
+  if (coverage.since !== undefined) return <p class="empty">Nothing matches so far.</p>;
   return <p class="empty">{coverage.partial ? 'Unknown: nothing matches in the shards that answered.' : 'Nothing matches.'}</p>;
 }

@@ -70,6 +70,7 @@ export function Chart({search, clock, ...rest}: ChartProps & {threshold?: number
     clock,
     (ask, period) => loadCharts(ask, search, period),
     search.unknown_fields,
+    true,
   );
   return (
     <Answered loaded={loaded}>
@@ -92,8 +93,12 @@ export function Chart({search, clock, ...rest}: ChartProps & {threshold?: number
           return (
             <>
               <p class="summary">
-                {isCount ? <b>{`${partial ? 'at least ' : ''}${several(total, 'event')}`}</b> : measure} in buckets of{' '}
-                {formatDuration(period.step)}
+                {isCount ? (
+                  <b>{`${partial || coverage.since !== undefined ? 'at least ' : ''}${several(total, 'event')}`}</b>
+                ) : (
+                  measure
+                )}{' '}
+                in buckets of {formatDuration(period.step)}
                 {drawn.length < series.length && `. Only the top ${drawn.length} values are drawn.`}
               </p>
               <TimeChart

@@ -3,7 +3,7 @@ import type {Answer} from '../api';
 import {Answered, Nothing, Unfiltered} from '../components/Answered';
 import {RowsTable} from '../components/controls';
 import {palette, TimeChart, type Series} from '../components/TimeChart';
-import {useAnswers, type Clock} from '../hooks';
+import {useAnswers, type Ask, type Clock} from '../hooks';
 import {setRange} from '../link';
 import {expand} from '../macros';
 import type {Filter} from '../search';
@@ -58,12 +58,13 @@ interface Props {
 }
 
 export function Statement({sql, clock, variables = [], only}: Props) {
-  const loaded = useAnswers([sql, variables, only], clock, async (ask, period) => {
+  const load = async (ask: Ask, period: Period) => {
     const {sql: expanded, followsRange, applied} = expand(sql, period, variables);
     const answer = await ask(expanded);
     const chart = only === 'table' ? undefined : chartOf(answer, followsRange ? period : undefined);
     return {answer, chart, followsRange, ignored: ignoredFields(variables, applied)};
-  });
+  };
+  const loaded = useAnswers([sql, variables, only], clock, load, undefined, true);
   return (
     <Answered loaded={loaded}>
       {({answer, chart, followsRange, ignored}, coverage) => (

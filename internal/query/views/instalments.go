@@ -1,0 +1,60 @@
+package views
+
+import (
+	"context"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/query/scan"
+	"github.com/lanternwatch/shardlog/internal/query/views/policy"
+	"github.com/lanternwatch/shardlog/internal/sql"
+)
+
+// The instalments of an answer are all of one snapshot, and a view that is being built would be of a later one.
+// So they are scanned, and the view is built afterwards.
+
+// MustScan reports whether a job would have to scan, or wait for a build of its own, and is not one of a crowd.
+func (m *Manager) MustScan(ctx context.Context, job *scan.Job, snapshots []scan.Snapshot) bool {
+	if scan.HasSamples(snapshots) || policy.IsCrowd(job.CPU.Peers()) {
+		return false
+	}
+	for i := 0; i < len(snapshots) && !job.NoResultCache; i++ {
+		m.mu.RLock()
+		set := m.sets[setKey{job.Dataset, m.Anchor(job.Dataset, snapshots[i].Shard)}]
+		m.mu.RUnlock()
+		if set != nil && set.isBuiltOrCrowded(job) {
+			return false
+		}
+	}
+	return !m.newCoverer(ctx, job, snapshots).coverage().Serves()
+}
+
+func (set *viewSet) isBuiltOrCrowded(job *scan.Job) bool {
+	set.mu.Lock()
+	defer set.mu.Unlock()
+	v := set.find(job.Plan)
+	return v != nil && v.Active || set.capacity.PacesBuilds(time.Now())
+}
+
+// Expect offers a view to a panel that has just had its last instalment. The job is a Hedge, and so has not been observed.
+func (m *Manager) Expect(job *scan.Job, snapshots []scan.Snapshot) {
+	if job.NoResultCache || !policy.CanHaveView(job.Plan) {
+		return
+	}
+	at := m.moment()
+	for _, q := range m.observe(job, snapshots, &coverer{coverage: func() policy.Coverage { return policy.Coverage{} }}) {
+		if q.set == nil {
+			continue
+		}
+		shards := sql.Map(q.snapshots, func(s scan.Snapshot) logtypes.Shard { return s.Shard })
+		m.withSet(q.set.setKey, shards, func(set *viewSet) {
+			if set == q.set && set.follows(shards, at.Now) {
+				set.remember(job.Plan, at)
+				q.repeated = true
+			}
+		})
+		if q.repeated {
+			m.admitLater(q)
+		}
+	}
+}
