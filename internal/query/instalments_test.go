@@ -97,13 +97,16 @@ func TestOnlyALongScanComesInInstalments(t *testing.T) {
 			t.Errorf("%+v had %d instalments", req, n)
 		}
 	}
-	before := s.nodes[0].views.Active()
-	if s.countInstalments(Request{SQL: bucketCounts}) == 0 {
-		t.Error("a new panel had no instalments")
-	}
-	s.eventually("the panel gets a view by itself", func() bool { return s.nodes[0].views.Active() > before })
-	if n := s.countInstalments(Request{SQL: bucketCounts}); n > 0 {
-		t.Errorf("a panel with a view had %d instalments", n)
+	const twoWindows = "SELECT sum(v) FILTER (WHERE time > now() - interval '16 minutes'), sum(v) FROM d WHERE time > now() - interval '40 minutes'"
+	for _, panel := range []string{bucketCounts, twoWindows} {
+		before := s.nodes[0].views.Active()
+		if s.countInstalments(Request{SQL: panel}) == 0 {
+			t.Errorf("%s had no instalments", panel)
+		}
+		s.eventually("the panel gets a view by itself", func() bool { return s.nodes[0].views.Active() > before })
+		if n := s.countInstalments(Request{SQL: panel}); n > 0 {
+			t.Errorf("with a view, %s had %d instalments", panel, n)
+		}
 	}
 }
 

@@ -2,6 +2,7 @@ package views
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
@@ -32,8 +33,11 @@ func (m *Manager) MustScan(ctx context.Context, job *scan.Job, snapshots []scan.
 func (set *viewSet) isBuiltOrCrowded(job *scan.Job) bool {
 	set.mu.Lock()
 	defer set.mu.Unlock()
-	v := set.find(job.Plan)
-	return v != nil && v.Active || set.capacity.PacesBuilds(time.Now())
+	hasView := func(plan *sql.Plan) bool {
+		v := set.find(plan)
+		return v != nil && v.Active
+	}
+	return slices.ContainsFunc(viewedPlans(job.Plan), hasView) || set.capacity.PacesBuilds(time.Now())
 }
 
 // Expect offers a view to a panel that has just had its last instalment. The job is a Hedge, and so has not been observed.
@@ -41,6 +45,14 @@ func (m *Manager) Expect(job *scan.Job, snapshots []scan.Snapshot) {
 	if job.NoResultCache || !policy.CanHaveView(job.Plan) {
 		return
 	}
+	for _, plan := range viewedPlans(job.Plan) {
+		own := *job
+		own.Plan = plan
+		m.expect(&own, snapshots)
+	}
+}
+
+func (m *Manager) expect(job *scan.Job, snapshots []scan.Snapshot) {
 	at := m.moment()
 	for _, q := range m.observe(job, snapshots, &coverer{coverage: func() policy.Coverage { return policy.Coverage{} }}) {
 		if q.set == nil {
