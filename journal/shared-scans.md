@@ -1,6 +1,6 @@
 # A crowd shares its scans
 
-**Problem.** In an incident, hundreds of panels differ only in a filter. Each view scanned the window for itself. The [cube](../internal/engine/cube.go) already served filters on fields of few values, but `bench/standard`'s crowd differs in a threshold on `duration_ms`. [An earlier estimate](incidents.md) put the gain from sharing at 1.5 times.
+**Problem.** In an incident, hundreds of panels differ only in a filter. Each view scanned the window for itself. `engine.Cube` already served filters on fields of few values, but `bench/standard`'s crowd differs in a threshold on `duration_ms`. [An earlier estimate](incidents.md) put the gain from sharing at 1.5 times.
 
 ## The design
 
