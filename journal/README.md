@@ -17,6 +17,8 @@ These are one story, oldest first.
 | [Views](views.md) | Keep repeating aggregations current along the log, in panes of time. | Panes stand. How rows reach them was **replaced** by the flow. |
 | [The flow](flow.md) | Keep the rows of alerts' windows in memory. Fold each pane once, and let it owe late rows. | Stands. |
 | [An event's cost on query nodes](flow-cost.md) | Number many-valued fields once, in the node's dictionary, and let the heap's goal fall slowly. | Stands. |
+| [The steady cost of query nodes](steady-cost.md) | Don't read open segments again for a new field, backfill beside the maintainer, and search the dictionary by buckets. | Stands. The goal is **missed**. |
+| [Several windows in one query](bands.md) | Cut the window into bands, each of which gets a view. | Stands. |
 | [Saved slices](saved-slices.md) | Save the results of long windows by lists of blocks, so that a restart scans little. | Stands. |
 | [The cost of queries](query-cost.md) | Keep a backfilled dataset narrow, and merge quiet panes once. Larger groups of shards lost. | Stands. |
 | [Builds and rushes](builds.md) | Build beside the upkeep, a minute at a time, and save slices from that pass. Keep upkeep out of the minute's rush. | Stands. A new dashboard on a very large tenant **misses** its limit. |

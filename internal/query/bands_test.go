@@ -2,6 +2,7 @@ package query
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/lanternwatch/shardlog/internal/query/views/tally"
@@ -50,4 +51,19 @@ func TestBandsAddUpToThePlainAnswer(t *testing.T) {
 		s.compare(fmt.Sprintf(text, bound(), bound(), bound()))
 	}
 	s.expectEvents(tally.ServedInBands)
+}
+
+func TestSummariesAnswerEachBand(t *testing.T) {
+	t.Parallel()
+	s, in := settledStage(t)
+	middle := stamp(int64(s.snapshot(in).Summaries[0].Times.To))
+	text := "SELECT status, sum(bytes), sum(bytes) FILTER (WHERE time >= " + middle + ") FROM d GROUP BY 1"
+	if a := s.answer(text); a.Stats.RowsScanned > 0 {
+		t.Errorf("%d rows were scanned", a.Stats.RowsScanned)
+	}
+	a, err := s.try(Request{SQL: "EXPLAIN " + text})
+	s.must(err)
+	if got := fmt.Sprint(a.Rows); !strings.Contains(got, "Band 2 of 2") || !strings.Contains(got, "Summaries: used for about") {
+		t.Errorf("EXPLAIN gave %s", got)
+	}
 }

@@ -17,7 +17,7 @@ func (c *composite) explainSummaries(of relational.Scan) (lines []string, _ erro
 	req.explained = func(ctx context.Context, whole leaf.Request, plan *sql.Plan) (err error) {
 		e := c.executionFor(whole, plan)
 		e.req.Hold = leaf.Hold{}
-		lines, err = e.explainSummaries(ctx)
+		lines, err = e.explainBands(ctx)
 		return err
 	}
 	err := c.wait(func() error {
@@ -29,10 +29,27 @@ func (c *composite) explainSummaries(of relational.Scan) (lines []string, _ erro
 	return lines, err
 }
 
+// explainBands is explainSummaries for each of the plan's bands, if they are read one by one.
+func (e *execution) explainBands(ctx context.Context) (lines []string, _ error) {
+	bands := e.plan.Bands()
+	if bands == nil || e.req.NoResultCache {
+		return e.explainSummaries(ctx, e.plan)
+	}
+	for i, band := range bands {
+		own, err := e.explainSummaries(ctx, band)
+		if err != nil {
+			return nil, err
+		}
+		lines = append(lines, fmt.Sprintf("Band %d of %d of the window, from the latest, which is read as a query of its own", i+1, len(bands)))
+		lines = append(lines, own...)
+	}
+	return lines, nil
+}
+
 // explainSummaries looks at the dataset's shards from this node, which reads only the summaries' directories.
-func (e *execution) explainSummaries(ctx context.Context) ([]string, error) {
+func (e *execution) explainSummaries(ctx context.Context, plan *sql.Plan) ([]string, error) {
 	notUsed := func(why any) []string { return []string{fmt.Sprint("Summaries: not used, so a scan is needed: ", why)} }
-	need, err := summary.NeedOf(e.plan)
+	need, err := summary.NeedOf(plan)
 	if err != nil {
 		return notUsed(err), nil
 	}
@@ -41,7 +58,7 @@ func (e *execution) explainSummaries(ctx context.Context) ([]string, error) {
 	if err != nil {
 		return nil, err
 	}
-	job := &scan.Job{Dataset: e.req.Dataset, Plan: e.plan, CPU: e.cpu, Memory: e.memory, ReadTimeout: e.req.ReadTimeout, NoResultCache: e.req.NoResultCache}
+	job := &scan.Job{Dataset: e.req.Dataset, Plan: plan, CPU: e.cpu, Memory: e.memory, ReadTimeout: e.req.ReadTimeout, NoResultCache: e.req.NoResultCache}
 	cover := e.node.scanner.Cover(ctx, job, reply.Listed)
 	if cover.WhyNot != nil {
 		return notUsed(cover.WhyNot), nil

@@ -65,6 +65,7 @@ var plantedBugs = []plantedBug{
 	{history.Exact, "a query's bands are read at different positions", "query/views/bands.go", "[]bool{job.Held, true}", "[]bool{job.Held}",
 		calm + " --require=query_view_events_total:served_in_bands"},
 	{history.Once, "a segment is folded for a view whose field it lacks", "query/views/state/fold.go", "return !s.meet(a.views[v].needs)", "return false", calm},
+	{history.Once, "a backfill owes the late rows that it has", "query/views/state/readrows.go", "owesFrom = f.lateRows", "owesFrom = f.firstLate()", calm},
 	{history.Exact, "panes reach below what has expired", "query/views/state/state.go", "expiry.Position != 0 {", "false {", calm},
 	{history.Exact, "a slice's blocks are scanned as well", "query/views/meta/slices.go", "rest.Min = t.Times.Max + 1", "rest.Min = t.Times.Max - 1e9", restarts},
 	{history.Exact, "a slice is taken to have the blocks that came after it", "query/views/meta/slices.go",
