@@ -33,6 +33,8 @@ type Tabulated struct {
 	bytes   int
 	// removed may be nil. Its rows are counted here, or in a table that is always read together with this one.
 	removed *block.Table
+	// kept is shared with the tables that differ only in their removed rows.
+	kept *keptResults
 }
 
 // Tabulated returns the result of a plan with a Table, or nil for that of any other.
@@ -231,6 +233,8 @@ func (t *tabulating) encode() (_ Encoded, err error) {
 		}
 		made.bytes += made.classes.States[m].Size()
 	}
+	made.kept = &keptResults{room: made.bytes / keptShare}
+	made.bytes += made.kept.room
 	made.removed, err = t.joinRemoved()
 	return Encoded{table: made}, err
 }

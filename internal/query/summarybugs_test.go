@@ -46,6 +46,7 @@ var summaryBugs = []struct{ name, test, file, correct, wrong string }{
 	{"a pane that can't be subtracted from is lost", tableDeleteTest, "views/state/tables.go", "r.addGaps(sql.Map(unknown,", "r.addGaps(sql.Map(unknown[:0],"},
 	{"a merge of tables forgets their removed rows", tableViewTest, "../engine/tabulated.go", "t.keepRemoved(from.removed)", ""},
 	{"a table view is built with a summary's removed rows", tableDeleteTest, "../engine/tabulated.go", "return addGone(p)", "return nil"},
+	{"a table's kept result is not added", tableDeleteTest, "../engine/keptresults.go", "return to.MergeBytes(result)", "return nil"},
 	{"a table view's cells are wider than buckets", tableViewTest, "../summary/plan.go", "n.match(&k.Spec, k.order.Width,", "n.match(&k.Spec, 1,"},
 	{"a table view's panes are left out, and only the audit looks", tableViewAuditTest, "views/state/tables.go", "sum, sql.Map(r.panes,", "sum, sql.Map(r.panes[:0],"},
 }

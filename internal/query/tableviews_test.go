@@ -64,7 +64,7 @@ func TestTableViewsGiveThePlainAnswerWhateverHappens(t *testing.T) {
 				change.Retention = new(70 * time.Second)
 			}
 			s := busyStage(t, seed, []int{0, 0, 5000}[seed%3], change)
-			s.texts = []string{s.newQuery(), s.newQuery(), s.newQuery()}
+			s.texts = []string{s.newQuery(), s.newQuery(), likelyQuery(s.rng), likelyQuery(s.rng)}
 			s.untilTablesServe("SELECT count(*) FROM d")
 			for round := range 100 {
 				if round%50 == 49 {
@@ -104,7 +104,7 @@ func TestATableViewKeepsDeletedRowsBesideItsClasses(t *testing.T) {
 	t.Parallel()
 	s := busyStage(t, 1, 0, dataset.Change{})
 	// Each delete takes the greatest value of some group, and then there is no telling what is left.
-	const sums, extremes = "SELECT service, count(*), sum(bytes) FROM d GROUP BY 1", "SELECT service, status, cached, max(v), min(bytes) FROM d GROUP BY 1, 2, 3"
+	const sums, extremes = "SELECT service, count(DISTINCT status), sum(bytes) FROM d GROUP BY 1", "SELECT service, status, cached, max(v), min(bytes) FROM d GROUP BY 1, 2, 3"
 	s.untilTablesServe(sums)
 	for k := range int64(12) {
 		_, err := s.deleteKey(k)

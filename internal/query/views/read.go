@@ -175,6 +175,9 @@ func (q *query) bestReading(o outlook) (best *state.Reading) {
 	if q.view != nil {
 		request.View, request.Measures = q.view.id, q.measures
 	}
+	if q.needsNoView && q.repeated {
+		request.KeepsFrom = q.set.manager.limits.TableCell()
+	}
 	for _, s := range slices.Backward(o.states) {
 		r := s.Read(request)
 		if r != nil && !q.isCostly(r) {

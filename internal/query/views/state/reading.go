@@ -22,6 +22,8 @@ type Request struct {
 	Plan *sql.Plan
 	// Measures is for a View that is a table view, which must answer the plan. It is as engine.Tabulated.AddClasses takes it.
 	Measures []int
+	// KeepsFrom, if set, has the plan's result kept beside each of that view's panes which is so wide.
+	KeepsFrom int64
 	// Snapshots are in the order of their shards. Changes has, for each of them, the shard's changes since the state's epoch.
 	Snapshots []scan.Snapshot
 	Changes   [][]Change
@@ -42,10 +44,11 @@ type Reading struct {
 	state    *State
 	contents *contents
 	// source has the panes. It is contents, unless it is a table view's.
-	source   *contents
-	measures []int
-	plan     *sql.Plan
-	panes    []*pane
+	source    *contents
+	measures  []int
+	keepsFrom int64
+	plan      *sql.Plan
+	panes     []*pane
 	// portions are the rows of the segments that stand in for panes, and kept has their shares.
 	portions []Portion
 	kept     []share
@@ -64,7 +67,7 @@ func (s *State) Read(q Request) *Reading {
 		return nil
 	}
 	c = cmp.Or(c, own)
-	r := &Reading{Snapshots: slices.Clone(q.Snapshots), state: s, contents: own, source: c, measures: q.Measures, plan: q.Plan}
+	r := &Reading{Snapshots: slices.Clone(q.Snapshots), state: s, contents: own, source: c, measures: q.Measures, keepsFrom: q.KeepsFrom, plan: q.Plan}
 	for i := range r.Snapshots {
 		base, at := &s.snapshots[i], &r.Snapshots[i]
 		// In another generation, records may have been replayed that the changes lack.

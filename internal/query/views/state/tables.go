@@ -67,11 +67,16 @@ func (r *Reading) IsOfTable() bool { return r.source != r.contents }
 type tablePane struct {
 	*pane
 	measures []int
+	keeps    bool
 }
 
 func (p tablePane) AddClasses(ctx context.Context, to *engine.Partial) (err error) {
+	add := (*engine.Tabulated).AddClasses
+	if p.keeps {
+		add = (*engine.Tabulated).AddKept
+	}
 	for _, f := range p.fragments {
-		err = cmp.Or(err, sql.Pause(ctx), f.Tabulated().AddClasses(ctx, to, p.measures))
+		err = cmp.Or(err, sql.Pause(ctx), add(f.Tabulated(), ctx, to, p.measures))
 	}
 	return err
 }
@@ -86,7 +91,9 @@ func (p tablePane) AddRemoved(ctx context.Context, to *engine.Partial) (err erro
 // AddTables adds the panes to a partial, and returns how many those were. It must come before Parts and Portions are
 // looked at, since it has the panes scanned instead of which there is no telling what their removed rows leave.
 func (r *Reading) AddTables(ctx context.Context, sum *engine.Partial) (panes int64, err error) {
-	unknown, err := engine.AddDifferences(ctx, sum, sql.Map(r.panes, func(p *pane) tablePane { return tablePane{p, r.measures} }))
+	unknown, err := engine.AddDifferences(ctx, sum, sql.Map(r.panes, func(p *pane) tablePane {
+		return tablePane{p, r.measures, r.keepsFrom > 0 && p.times.Max-p.times.Min+1 >= r.keepsFrom}
+	}))
 	r.panes = slices.DeleteFunc(r.panes, func(p *pane) bool { return slices.ContainsFunc(unknown, func(u tablePane) bool { return u.pane == p }) })
 	r.addGaps(sql.Map(unknown, func(p tablePane) sql.Range { return p.times.Intersect(r.plan.Range) }))
 	return int64(len(r.panes)), err
