@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"bytes"
 	"context"
 	"sync"
 
@@ -16,12 +17,8 @@ type keptResults struct {
 	room int
 }
 
-const (
-	// They may take one part in keptShare of what their table does, which is charged for that from the start.
-	keptShare = 8
-	// A result is kept only if it is smaller still, and each counts for keptOverhead more.
-	oneKeptShare, keptOverhead = 32, 96
-)
+// They may take one part in keptShare of what their table does, which is charged for that from the start. Each counts for keptOverhead more.
+const keptShare, keptOverhead = 4, 96
 
 // get also reports whether it is worth making a result that is not there. A nil one is kept for a result that was too large.
 func (k *keptResults) get(plan sql.Fingerprint) (result []byte, isWanted bool) {
@@ -31,15 +28,16 @@ func (k *keptResults) get(plan sql.Fingerprint) (result []byte, isWanted bool) {
 	return result, !isKnown && k.room >= keptOverhead
 }
 
-func (k *keptResults) put(plan sql.Fingerprint, result []byte, most int) {
+func (k *keptResults) put(plan sql.Fingerprint, result []byte) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if _, isKnown := k.byPlan[plan]; isKnown {
 		return
 	}
-	if cap(result) > min(most, k.room-keptOverhead) {
+	if len(result) > k.room-keptOverhead {
 		result = nil
 	}
+	result = bytes.Clone(result)
 	if k.byPlan == nil {
 		k.byPlan = map[sql.Fingerprint][]byte{}
 	}
@@ -62,7 +60,7 @@ func (t *Tabulated) AddKept(ctx context.Context, to *Partial, measures []int) er
 		if err != nil {
 			return err
 		}
-		t.kept.put(to.plan.Fingerprint, result, t.bytes/oneKeptShare)
+		t.kept.put(to.plan.Fingerprint, result)
 	}
 	return to.MergeBytes(result)
 }

@@ -265,7 +265,7 @@ func (m *Manager) evaluate(ctx context.Context, job *scan.Job, r *state.Reading)
 		slot.Release()
 	}
 	shared := r.Shared()
-	result, err := m.scanStored(ctx, job, slot, shared, r)
+	result, err := m.scanParts(ctx, job, r, r.Parts)
 	if err != nil || len(result.Failures) > 0 {
 		return result, err
 	}
@@ -279,6 +279,11 @@ func (m *Manager) evaluate(ctx context.Context, job *scan.Job, r *state.Reading)
 	if err := slot.Acquire(ctx); err != nil {
 		return scan.Result{}, err
 	}
+	if r.IsOfTable() {
+		if err := m.addTables(ctx, job, slot, r, &result); err != nil || len(result.Failures) > 0 {
+			return result, err
+		}
+	}
 	portions := r.Portions()
 	if err := m.scanPortions(ctx, job, slot, shared, result.Partial, portions); err != nil {
 		return scan.Result{}, err
@@ -290,31 +295,6 @@ func (m *Manager) evaluate(ctx context.Context, job *scan.Job, r *state.Reading)
 	}
 	result.Stats.BlocksCached += int64(len(portions)) + fragments
 	return result, nil
-}
-
-// scanStored returns the result over a reading's Parts, and over its panes if they are a table view's. The caller does not hold slot.
-func (m *Manager) scanStored(ctx context.Context, job *scan.Job, slot *sched.Slot, shared *engine.Shared, r *state.Reading) (scan.Result, error) {
-	if !r.IsOfTable() {
-		return m.cfg.Scanner.ScanParts(ctx, job, shared, r.Parts)
-	}
-	if err := slot.Acquire(ctx); err != nil {
-		return scan.Result{}, err
-	}
-	total := scan.Result{Partial: shared.NewPartial(job.Memory)}
-	panes, err := r.AddTables(slot.Polite(ctx), total.Partial)
-	slot.Release()
-	if err != nil {
-		return scan.Result{}, err
-	}
-	scanParts := m.cfg.Scanner.ScanParts
-	if m.limits.IsWorthCovering(scan.RowsOf(r.Parts)) {
-		scanParts = m.cfg.Scanner.ScanCovered
-	}
-	left, err := scanParts(ctx, job, shared, r.Parts)
-	if err == nil {
-		total.Stats.BlocksCached, err = panes, total.Absorb(ctx, job, left)
-	}
-	return total, err
 }
 
 // scanPortions adds them to sum, which is a partial of shared. The caller holds slot.

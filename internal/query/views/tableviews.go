@@ -1,11 +1,13 @@
 package views
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"math/rand/v2"
 	"slices"
 
+	"github.com/lanternwatch/shardlog/internal/admit/sched"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/query/scan"
 	"github.com/lanternwatch/shardlog/internal/query/views/grid"
@@ -43,7 +45,7 @@ func (set *viewSet) keepTables(q *query, at policy.Moment) {
 func (m *Manager) tablePlans(snapshots []scan.Snapshot) (plans []*sql.Plan) {
 	// Each shard has sets of its own, but they are learned from like rows and the same wishes.
 	from, now := slices.IndexFunc(snapshots, func(s scan.Snapshot) bool { return len(s.SummarySets) > 0 }), m.cfg.Now().UnixNano()
-	if from < 0 || !m.limits.KeepsTables(recentRows(now, snapshots)) {
+	if from < 0 || !m.limits.KeepsTables(recentRows(now, snapshots), len(snapshots), int(m.cfg.Layout.Span(snapshots[from].Route.To))) {
 		return nil
 	}
 	for _, spec := range m.cfg.Scanner.TablesOf(&snapshots[from]).Distinct() {
@@ -157,6 +159,29 @@ func (q *query) useTable(c *tableCover) bool {
 	}
 	q.view, q.measures, q.summarized = c.uses[q.set].view, c.uses[q.set].match, false
 	return true
+}
+
+// scanParts scans some of a reading's. What a table view leaves of a long window may be most of it, and is read from summaries.
+func (m *Manager) scanParts(ctx context.Context, job *scan.Job, r *state.Reading, parts []scan.Part) (scan.Result, error) {
+	if r.IsOfTable() && m.limits.IsWorthCovering(scan.RowsOf(parts)) {
+		return m.cfg.Scanner.ScanCovered(ctx, job, r.Shared(), parts)
+	}
+	return m.cfg.Scanner.ScanParts(ctx, job, r.Shared(), parts)
+}
+
+// addTables adds the panes of a table view to a result that has the reading's Parts. The caller holds slot, and still does unless that fails.
+func (m *Manager) addTables(ctx context.Context, job *scan.Job, slot *sched.Slot, r *state.Reading, to *scan.Result) error {
+	panes, instead, err := r.AddTables(slot.Polite(ctx), to.Partial)
+	to.Stats.BlocksCached += panes
+	if err != nil || len(instead) == 0 {
+		return err
+	}
+	slot.Release()
+	more, err := m.scanParts(ctx, job, r, instead)
+	if err != nil {
+		return err
+	}
+	return cmp.Or(to.Absorb(ctx, job, more), slot.Acquire(ctx))
 }
 
 // pickTableSample is pickSample for a query that a table view has served, and which keeps its plan. It takes any of the

@@ -66,7 +66,7 @@ type Limits struct {
 	// TakeOverAfter is how long queries must come to a standby before it builds panels that they did not ask for.
 	TakeOverAfter time.Duration
 
-	// A set has table views from tableRows in RecentRows on.
+	// A dataset has table views from tableRows in RecentRows on.
 	tableRows int64
 
 	// A view is saved in a shard if its window reaches minSavedReach back, and has minSavedRows there.
@@ -103,7 +103,7 @@ func Normal() *Limits {
 		},
 		minSliceRows: 1 << 18, maxSliceRows: 1 << 22, NarrowestSlice: value.Minute,
 		closeAfter: 40 * value.Second, resaveAfter: 6 * value.Hour, saveEvery: 15 * time.Second,
-		rushLasts: 5 * time.Second, auditRest: 200, tableRows: 1 << 23,
+		rushLasts: 5 * time.Second, auditRest: 200, tableRows: 3 << 22,
 	}
 }
 

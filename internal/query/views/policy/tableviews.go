@@ -20,8 +20,10 @@ const (
 	TableCheckEvery = time.Second
 )
 
-// KeepsTables reports whether a set with so many RecentRows should have table views.
-func (z *Limits) KeepsTables(recent int64) bool { return recent >= z.tableRows }
+// KeepsTables reports whether a set should have table views, given the RecentRows of its shards and how many the dataset has. A query waits for them all.
+func (z *Limits) KeepsTables(recent int64, shards, ofShards int) bool {
+	return recent*int64(max(ofShards, shards)) >= z.tableRows*int64(shards)
+}
 
 // TableCell is the width of their cells, and of their panes once those are rolled up.
 func (z *Limits) TableCell() int64 { return z.RollupWidths[0] }

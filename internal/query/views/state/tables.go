@@ -88,13 +88,14 @@ func (p tablePane) AddRemoved(ctx context.Context, to *engine.Partial) (err erro
 	return err
 }
 
-// AddTables adds the panes to a partial, and returns how many those were. It must come before Parts and Portions are
-// looked at, since it has the panes scanned instead of which there is no telling what their removed rows leave.
-func (r *Reading) AddTables(ctx context.Context, sum *engine.Partial) (panes int64, err error) {
+// AddTables adds the panes to a partial, and returns how many those were. If there is no telling what a pane's removed rows
+// leave, its rows must be scanned instead: the stored ones are returned, and the others are among the Portions from now on.
+func (r *Reading) AddTables(ctx context.Context, sum *engine.Partial) (panes int64, instead []scan.Part, err error) {
 	unknown, err := engine.AddDifferences(ctx, sum, sql.Map(r.panes, func(p *pane) tablePane {
 		return tablePane{p, r.measures, r.keepsFrom > 0 && p.times.Max-p.times.Min+1 >= r.keepsFrom}
 	}))
 	r.panes = slices.DeleteFunc(r.panes, func(p *pane) bool { return slices.ContainsFunc(unknown, func(u tablePane) bool { return u.pane == p }) })
+	before := len(r.Parts)
 	r.addGaps(sql.Map(unknown, func(p tablePane) sql.Range { return p.times.Intersect(r.plan.Range) }))
-	return int64(len(r.panes)), err
+	return int64(len(r.panes)), r.Parts[before:], err
 }
