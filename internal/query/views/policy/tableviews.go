@@ -2,9 +2,11 @@ package policy
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/value"
+	"github.com/lanternwatch/shardlog/internal/query/views/meta"
 	"github.com/lanternwatch/shardlog/internal/sql"
 )
 
@@ -33,6 +35,16 @@ func TableWindow(now int64) sql.Range { return sql.Range{Min: now - tableReach, 
 
 // MarkTable makes the view a table view. It is worth keeping whatever the load, and has summaries in place of slices.
 func (v *View) MarkTable() { v.Table, v.Summarized, v.Scan = true, true, LargeScan }
+
+// tablesCatchUp reports whether a set's table views, and with them its panels, should take in their late rows. Each of the many
+// panels that a table serves scans those, so that is worth doing long before the flow has to drop any.
+func (z *Limits) tablesCatchUp(f meta.Flow, views []*View, p *Pace) bool {
+	due := f.LateRows >= p.tablesCaughtUp+uint64(z.lateRows/4) && slices.ContainsFunc(views, func(v *View) bool { return v.Table && !v.Cold })
+	if due {
+		p.tablesCaughtUp = f.LateRows
+	}
+	return due
+}
 
 // IsWorthCovering reports whether to look for summaries of so many rows that a table view leaves.
 func (z *Limits) IsWorthCovering(rows int64) bool { return rows > z.waitRows }
