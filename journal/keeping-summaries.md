@@ -86,5 +86,5 @@ The checker's search of the disks finds a deleted value in a removal, but not in
 ## Not done
 
 - **A compactor fetches a block again that it has just merged.** That was under 5% of the work in a profile.
-- **Learned tables are never learned again,** nor dropped if nobody reads them. Wishes cover fields that come later.
+- **Learned tables are not dropped if nobody reads them.** They are [learned again](table-views.md#which-tables) only after a large change, and wishes cover fields that come later.
 - **A delete that takes over 1% of a summary's rows has it made anew,** and queries scan those rows meanwhile.

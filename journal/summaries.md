@@ -55,6 +55,6 @@ All are from ten cores that other work shared, at load averages of 100 to 300, w
 
 - Slices remain for long views that summaries don't serve.
 - After late events and deletes, the first dashboard can wait a second for its dataset's long views to be repaired.
-- The newest rows are scanned at a first showing. Rules and views don't fold them into shared tables.
+- The newest rows are scanned at a first showing. [Table views](table-views.md) have since ended that for busy datasets.
 - A saved dashboard wishes for its tables only when it is opened.
 - A sum of computed `numeric` values can't be subtracted from, so a delete costs it a scan of the summaries that it touches, until they are made anew.
