@@ -34,10 +34,10 @@ import (
 
 // Config is one node, as its HTTP port shows it.
 type Config struct {
-	// Cordon, Stalled, Load and Spare, if set, are for the node's Condition.
+	// Cordon, Stalled, Machine and Spare, if set, are for the node's Condition.
 	Cordon  func() string
 	Stalled func() float64
-	Load    func() *float64
+	Machine func() *operator.Machine
 	Spare   func() int64
 
 	Versions Versions

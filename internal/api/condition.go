@@ -11,8 +11,8 @@ func (s *server) condition(*http.Request) (any, error) {
 	if s.Cordon != nil && s.Stalled != nil {
 		c.Cordon, c.Stalled = s.Cordon(), s.Stalled()
 	}
-	if s.Load != nil {
-		c.Load = s.Load()
+	if s.Machine != nil {
+		c.Machine = s.Machine()
 	}
 	if s.Spare != nil {
 		c.Spare = new(s.Spare())

@@ -115,6 +115,9 @@ type node struct {
 	warming  func() bool
 	slow     atomic.Bool
 	impaired atomic.Bool
+	// robbed says that stolen time is all that makes it slow, and relieved is as relief.go has it.
+	robbed, relieved atomic.Bool
+	machine          machineWatch
 	// ceiling counts an ingest node's requests, and is otherwise nil.
 	ceiling *memory.Ceiling
 }

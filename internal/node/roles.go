@@ -176,7 +176,10 @@ func (n *node) beQuery() error {
 // assignDuty tells a query node when to serve its shards.
 func (n *node) assignDuty(role *query.Node) {
 	n.warming, n.handovers = role.Warming, append(n.handovers, role.Leave)
-	n.watchFitness(func(_ context.Context, unfit bool) { role.ChangeDuty(func(d *query.Duty) { d.Slow = unfit }) })
+	n.watchFitness(func(_ context.Context, unfit bool) {
+		yielding := unfit && n.robbed.Load() && !n.impaired.Load()
+		role.ChangeDuty(func(d *query.Duty) { d.Slow, d.Yielding = unfit && !yielding, yielding })
+	})
 	var version atomic.Uint64
 	n.watchers.Lists = append(n.watchers.Lists, func(list control.MemberList) {
 		table, _ := n.view.Placement().Table(cluster.Query)

@@ -1,8 +1,11 @@
 package node
 
 import (
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/lanternwatch/shardlog/internal/operator"
 )
 
 // simulate runs hosts for so many seconds, and returns how often their verdicts changed, and the most that were slow at once.
@@ -56,6 +59,45 @@ func TestWhichHostsGiveUpTheirWork(t *testing.T) {
 		})
 		if changes != c.changes || mostSlow != c.mostSlow {
 			t.Errorf("%s: %d changes, and %d slow at once", name, changes, mostSlow)
+		}
+	}
+}
+
+func TestAHostWhoseProcessorsAreStolenYieldsToPeersWithRoom(t *testing.T) {
+	peers := func(boot string, load, stolen float64) []operator.Condition {
+		return slices.Repeat([]operator.Condition{{Ready: true, Machine: &operator.Machine{Boot: boot, Load: load, Stolen: stolen}}}, comparedPeers)
+	}
+	well := peers("other", 0.6, 0.1)
+	var s slowness
+	now := time.Now()
+	for _, step := range []struct {
+		what            string
+		seconds         int
+		stalled, stolen float64
+		peers           []operator.Condition
+		slow, robbed    bool
+	}{
+		{"a little is stolen", 5, 0, 0.4, well, false, false},
+		{"much is stolen from all", 5, 0, 0.6, peers("other", 0.6, 0.4), false, false},
+		{"the others are full", 5, 0, 0.6, peers("other", 0.9, 0), false, false},
+		{"the others are under its kernel", 5, 0, 0.6, peers("own", 0.6, 0), false, false},
+		{"the others are of an earlier build", 5, 0, 0.6, []operator.Condition{{Ready: true}}, false, false},
+		{"much is stolen from it alone", 1, 0, 0.6, well, true, true},
+		{"somewhat less is", 60, 0, 0.35, well, true, true},
+		{"none is, briefly", 9, 0, 0, well, true, true},
+		{"none is for its probation", 1, 0, 0, well, false, false},
+		{"it relapses", 1, 0, 0.6, well, true, true},
+		{"it stalls too", 1, 0.8, 0.6, well, true, false},
+		{"it has got well", 20, 0, 0, well, false, false},
+		{"it relapses again", 1, 0, 0.6, well, true, true},
+		{"the others fill up", aloneAfter, 0, 0.6, peers("other", 0.9, 0), false, false},
+	} {
+		for range step.seconds {
+			now = now.Add(time.Second)
+			s.weigh(now, step.stalled, step.stalled, &operator.Machine{Boot: "own", Load: 0.8, Stolen: step.stolen}, step.peers)
+		}
+		if s.slow != step.slow || s.robbed != step.robbed {
+			t.Fatalf("when %s, slow is %v and robbed %v", step.what, s.slow, s.robbed)
 		}
 	}
 }

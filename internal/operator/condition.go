@@ -17,12 +17,21 @@ type Condition struct {
 	Cordon string `json:"cordon,omitempty"`
 	// Stalled is the share of the time in which the process has lately not run.
 	Stalled float64 `json:"stalled"`
-	// Load is the share of its machine's processors that is not idle, from an ingest node that has lately measured it.
-	Load *float64 `json:"load,omitempty"`
+	// Machine is nil unless the node has lately been at work.
+	Machine *Machine `json:"machine,omitempty"`
 	// Spare is how much more a log node's tenants may keep on it, in bytes. It may be negative.
 	Spare *int64 `json:"spare,omitempty"`
 	// MemoryBytes is its budget.
 	MemoryBytes int64 `json:"memory_bytes,omitempty"`
+}
+
+// Machine is how a node's processors have fared in the last few seconds.
+type Machine struct {
+	// Boot is the same for all nodes under one kernel.
+	Boot string `json:"boot"`
+	// Load is the share of their time that was not idle, and Stolen the part of that which a hypervisor took.
+	Load   float64 `json:"load"`
+	Stolen float64 `json:"stolen"`
 }
 
 // Conditions asks each member for its own. One that does not answer is not ready.

@@ -50,10 +50,10 @@ func (g *Gauge) Run(ctx context.Context) error {
 	var threads threadTimes
 	var live heapWatch
 	var ran, waited float64
-	lastCPU := processCPU()
+	lastCPU := ProcessCPU()
 	for beat.Next(ctx, period) {
 		ran, waited = ran*(1-smoothing), waited*(1-smoothing)
-		if cpu := processCPU(); cpu-lastCPU >= idleCPU {
+		if cpu := ProcessCPU(); cpu-lastCPU >= idleCPU {
 			lastCPU = cpu
 			moreRan, moreWaited := threads.advance()
 			ran, waited = ran+smoothing*moreRan.Seconds(), waited+smoothing*moreWaited.Seconds()
@@ -65,7 +65,8 @@ func (g *Gauge) Run(ctx context.Context) error {
 	return nil
 }
 
-func processCPU() time.Duration {
+// ProcessCPU returns the processor time that this process has used.
+func ProcessCPU() time.Duration {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // it fails only for another argument
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())

@@ -21,6 +21,8 @@ type Duty struct {
 	Draining bool
 	// Slow is set while the node does its work much worse than its peers could, or not at all.
 	Slow bool
+	// Yielding is set while it does its work worse than they could, but well enough to go on until they are warm.
+	Yielding bool
 	// CutOff is set while the node's zone is out of the others' reach, and they serve its shards.
 	CutOff   bool
 	Stopping bool
@@ -60,7 +62,7 @@ func (d *duty) read() (now Duty, wanted fanout.Cordon, current context.Context) 
 		wanted = fanout.Away
 	case d.Draining || !d.member:
 		wanted = fanout.Out
-	case d.Slow || d.CutOff || d.Stopping:
+	case d.Slow || d.Yielding || d.CutOff || d.Stopping:
 		wanted = fanout.Away
 	}
 	return d.Duty, wanted, d.current
