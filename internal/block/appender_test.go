@@ -2,9 +2,11 @@ package block
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 )
 
@@ -106,4 +108,67 @@ func TestATableIsReadWhileItsAppenderGoesOn(t *testing.T) {
 			t.Fatalf("seed %d: the copy is not whole: %v", seed, err)
 		}
 	}
+}
+
+// messages returns all rows of a block whose texts are numbered from first, and come again after so many.
+func messages(t testing.TB, first, rows, distinct int) []Selection {
+	list, all := make([]Row, rows), make([]uint32, rows)
+	for i := range list {
+		n := (first + i) % distinct
+		text := fmt.Sprint(n, " was the number of this request, which took a while")
+		if n%7 == 0 {
+			text = fmt.Sprint(n)
+		}
+		list[i], all[i] = Row{Time: int64(i), Fields: map[string]any{"body": text}}, uint32(i)
+	}
+	b := mustBuild(t, list, Effort(0))
+	table, _, err := Gather([]Selection{{Header: b.Header, Columns: b, Rows: all}}, []string{"body"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return []Selection{{Header: table.Header, Columns: table, Rows: all}}
+}
+
+func TestAnAppenderNumbersEachOfManyLongStringsOnce(t *testing.T) {
+	const rows, distinct = 3000, 5000
+	var a Appender
+	for first := 0; first < 4*rows; first += rows {
+		if err := a.Append(messages(t, first, rows, distinct), []string{"body"}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	table := a.Finish()
+	at, _ := table.Find("body")
+	if c, _ := table.Column(at); c.Dict.Len() != distinct {
+		t.Errorf("there are %d strings", c.Dict.Len())
+	}
+	for row := range table.Rows {
+		text, _ := valueIn(t, table, "body", row).(string)
+		if number, _, _ := strings.Cut(text, " "); number != fmt.Sprint(row%distinct) {
+			t.Fatalf("row %d has %q", row, text)
+		}
+	}
+}
+
+// Many tenants take turns, so that none finds its table in the processor's cache.
+func BenchmarkAppendFreeText(b *testing.B) {
+	const rows, blocks, tenants = 2000, 60, 24
+	var arriving [][]Selection
+	for i := range blocks {
+		arriving = append(arriving, messages(b, i*rows, rows, rows*blocks))
+	}
+	for b.Loop() {
+		var appenders [tenants]Appender
+		for _, selections := range arriving {
+			for i := range appenders {
+				if err := appenders[i].Append(selections, []string{"body"}); err != nil {
+					b.Fatal(err)
+				}
+			}
+		}
+		for i := range appenders {
+			appenders[i].Finish()
+		}
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*rows*blocks*tenants), "ns/row")
 }

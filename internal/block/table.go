@@ -93,6 +93,7 @@ type gatherer struct {
 	strings  intern.Table
 	text     []byte
 	shorts   []intern.Short
+	longs    intern.List
 	// maySpare lets a column have a few strings that none of its rows has, which saves looking.
 	maySpare bool
 }
@@ -535,9 +536,19 @@ func (g *gatherer) internPart(table *intern.Table, p *columnPart) {
 	} else {
 		markUsed(p)
 	}
-	var entries, numbers [256]uint32
-	shorts := g.shorts[:0]
+	// Strings are looked up many at a time, so that the waits for memory overlap.
+	const mostLongBytes = 32 << 10
+	var entries, longEntries, numbers [256]uint32
+	shorts, longs := g.shorts[:0], &g.longs
+	flushLongs := func() {
+		table.InternList(numbers[:], *longs)
+		for i, number := range numbers[:longs.Len()] {
+			p.codes[longEntries[i]] = number
+		}
+		longs.Reset()
+	}
 	flush := func() {
+		flushLongs()
 		table.Warm(shorts)
 		for i, number := range table.InternShorts(numbers[:0], shorts) {
 			p.codes[entries[i]] = number
@@ -554,7 +565,10 @@ func (g *gatherer) internPart(table *intern.Table, p *columnPart) {
 			text = g.text
 		}
 		if len(text) > intern.MaxShort || cap(text) < 16 {
-			p.codes[entry] = table.Intern(text)
+			longEntries[longs.Add(text)] = uint32(entry)
+			if longs.Len() == len(longEntries) || len(longs.Data) > mostLongBytes {
+				flushLongs()
+			}
 			continue
 		}
 		entries[len(shorts)] = uint32(entry)

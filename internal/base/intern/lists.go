@@ -51,7 +51,7 @@ func (t *Table) InternList(ids []uint32, l List) {
 	}
 }
 
-// internAnyTogether is internTogether for strings of any length, from first on. It has only their slots fetched together.
+// internAnyTogether is internTogether for strings of any length, from first on. It has only their first slots and keys fetched together.
 func (t *Table) internAnyTogether(ids []uint32, l *List, first uint32) {
 	var keys [64]key
 	for i := range ids {
@@ -61,6 +61,9 @@ func (t *Table) internAnyTogether(ids []uint32, l *List, first uint32) {
 	}
 	for i := range ids {
 		ids[i] = t.slots[keys[i].hash()&t.mask]
+	}
+	for i, id := range ids {
+		ids[i] = uint32(t.keys[id-(id|-id)>>31].a)
 	}
 	for i := range ids {
 		if s := l.At(first + uint32(i)); len(s) > MaxShort {
