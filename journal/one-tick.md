@@ -1,5 +1,7 @@
 # One tick, fixed routes, and a door
 
+**[The next page](fleet-collapse.md) replaces the turns, and has the door serve batches too.**
+
 **Problem.** A quarter of `fleet` fell to nothing saved, and stayed there. A small batch cost 0.65 ms if it shared a block and 3.5 ms if not, and sharing stopped just when traffic was cold, thin or slow. This page replaces the probe of [joining batches](joining-batches.md), and adds to [overload](overload.md).
 
 **All times are single runs on two to four cores of a shared AMD EPYC virtual machine,** whose load was between 10 and 440 on 32 cores. The same build differed by half from one run to the next, so only the counts are firm. The small rig has 188 tenants with keyed batches of 4 events, from an open-loop sender that follows hints and retries for 30 s. No run had a wrong total.
