@@ -15,13 +15,19 @@ import (
 
 // LogNode is a log node's part in recovery by an operator.
 type LogNode interface {
-	Survey() recovery.Survey
+	Survey(only ...logtypes.Shard) recovery.Survey
 	Recover(recovery.Orders) error
 }
 
 // routeLogNode adds the calls that the node which plans a recovery makes on log nodes.
 func (s *server) routeLogNode() {
-	s.handleAdmin("GET /v1/node/recovery", func(*http.Request) (any, error) { return s.LogNode.Survey(), nil })
+	s.handleAdmin("GET /v1/node/recovery", func(r *http.Request) (any, error) {
+		var only []logtypes.Shard
+		if json.Unmarshal([]byte(r.Header.Get(operator.OnlyLogsHeader)), &only) != nil {
+			only = nil
+		}
+		return s.LogNode.Survey(only...), nil
+	})
 	s.handleAdmin("POST /v1/node/recovery", func(r *http.Request) (any, error) {
 		var orders recovery.Orders
 		if err := json.NewDecoder(http.MaxBytesReader(nil, r.Body, operator.MaxRecoveryBytes)).Decode(&orders); err != nil {

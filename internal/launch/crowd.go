@@ -10,8 +10,10 @@ import (
 const (
 	// crowd is how many nodes of a role there may be for each core, or each
 	// storage node, before they are held back.
-	crowd     = 16
-	crowdNice = 15
+	crowd    = 16
+	meekNice = 15
+	// crowdNice is for the nodes of any other crowd, apart from those that store.
+	crowdNice = 7
 )
 
 // shareCores returns the environment for one of a role's nodes on this machine.
@@ -28,8 +30,8 @@ func shareCores(nodes int) []string {
 // giveWay lowers a node's priority. On a full machine a log node would otherwise
 // get no more time than each of its 1,500 clients, whose retries would then keep
 // the machine full. The node leads a process group, which takes in all its threads.
-func giveWay(pid int) {
-	_ = syscall.Setpriority(syscall.PRIO_PGRP, pid, crowdNice) // if not, it runs as it is
+func giveWay(pid, nice int) {
+	_ = syscall.Setpriority(syscall.PRIO_PGRP, pid, nice) // if not, it runs as it is
 }
 
 // isCrowd reports whether a machine's nodes are so many that waking up is much of their work.

@@ -207,7 +207,9 @@ func (p *process) start(ctx context.Context) (*exec.Cmd, error) {
 	}
 	p.pid.Store(int64(cmd.Process.Pid))
 	if p.meek {
-		giveWay(cmd.Process.Pid)
+		giveWay(cmd.Process.Pid, meekNice)
+	} else if p.inCrowd && !p.node.Role.Stores() {
+		giveWay(cmd.Process.Pid, crowdNice)
 	}
 	return cmd, nil
 }

@@ -120,6 +120,8 @@ type node struct {
 	machine          machineWatch
 	// ceiling counts an ingest node's requests, and is otherwise nil.
 	ceiling *memory.Ceiling
+	// seenLogs belongs to askWitnesses, whose calls do not overlap.
+	seenLogs []logtypes.Shard
 }
 
 // Run runs a node until ctx ends or a part of it fails.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"net"
 	"net/url"
 	"slices"
@@ -326,7 +327,11 @@ func (n *node) askWitnesses(logNodes []string) (map[logtypes.Shard]logtypes.Posi
 	}
 	seen := n.api.Nodes.AwaitSeen(ctx, witnesses, n.file.AdminToken)
 	// The surveys come second, or a log that moved on between the two would seem to be on old disks.
-	return seen, n.api.Nodes.Survey(context.Background(), surveyed, n.file.AdminToken)
+	// Only a log that has been seen can have gone back, and a new fleet's nodes would spend their time on each other's whole surveys.
+	n.seenLogs = slices.AppendSeq(n.seenLogs, maps.Keys(seen))
+	slices.Sort(n.seenLogs)
+	n.seenLogs = slices.Compact(n.seenLogs)
+	return seen, n.api.Nodes.SurveyOf(context.Background(), n.seenLogs, surveyed, n.file.AdminToken)
 }
 
 // These attributes of a log node's folder say when its machine booted, by the stamps, by those that are known not to trail, and by the witnessed time.

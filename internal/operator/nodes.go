@@ -142,6 +142,9 @@ func (n *Nodes) exchange(ctx context.Context, method string, m cluster.Member, p
 	if n.Cluster != "" {
 		req.Header.Set(ClusterHeader, n.Cluster)
 	}
+	if logs, ok := ctx.Value(onlyLogsKey{}).(string); ok {
+		req.Header.Set(OnlyLogsHeader, logs)
+	}
 	resp, err := n.client.Do(req)
 	if e, ok := errors.AsType[*url.Error](err); ok {
 		return nil, fmt.Errorf("no answer: %w", e.Err)

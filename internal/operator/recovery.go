@@ -243,6 +243,24 @@ func (n *Nodes) Survey(ctx context.Context, nodes []cluster.Member, adminToken s
 	return surveys
 }
 
+// OnlyLogsHeader has a survey leave out all but some logs, whose numbers it lists. Earlier builds pass over it.
+const OnlyLogsHeader = "Shardlog-Only-Logs"
+
+type onlyLogsKey struct{}
+
+// SurveyOf is Survey for a caller that needs only some logs. It may get the others too.
+func (n *Nodes) SurveyOf(ctx context.Context, logs []logtypes.Shard, nodes []cluster.Member, adminToken string) []recovery.Survey {
+	const mostListed = 1024
+	if len(logs) == 0 {
+		return nil
+	}
+	if len(logs) <= mostListed {
+		list, _ := json.Marshal(logs) // numbers can't fail
+		ctx = context.WithValue(ctx, onlyLogsKey{}, string(list))
+	}
+	return n.Survey(ctx, nodes, adminToken)
+}
+
 func (n *Nodes) survey(ctx context.Context, node cluster.Member, adminToken string) (survey recovery.Survey) {
 	body, err := n.exchange(ctx, http.MethodGet, node, "/v1/node/recovery", adminToken, nil, MaxRecoveryBytes)
 	if err == nil {

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"sync"
+	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
@@ -43,6 +44,9 @@ func (n *Nodes) AwaitSeen(ctx context.Context, witnesses []cluster.Member, admin
 	return n.callWitnesses(ctx, witnesses, adminToken, nil, true)
 }
 
+// gapPerWitness slows the repeated calls in a fleet, where every log node makes them to hundreds of nodes that are starting.
+const gapPerWitness = 2 * time.Millisecond
+
 func (n *Nodes) callWitnesses(ctx context.Context, witnesses []cluster.Member, adminToken string, begun map[logtypes.Shard]uint64, insist bool) map[logtypes.Shard]logtypes.Position {
 	news, _ := json.Marshal(begun) // a map of numbers can't fail
 	var mu sync.Mutex
@@ -53,7 +57,7 @@ func (n *Nodes) callWitnesses(ctx context.Context, witnesses []cluster.Member, a
 			return n.exchange(ctx, http.MethodPost, witnesses[i], "/v1/node/histories", adminToken, bytes.NewReader(news), MaxRecoveryBytes)
 		}
 		body, err := call()
-		for insist && err != nil && beat.Sleep(ctx, askAgainAfter) {
+		for insist && err != nil && beat.Sleep(ctx, max(askAgainAfter, time.Duration(len(witnesses))*gapPerWitness)) {
 			body, err = call()
 		}
 		if err != nil || json.Unmarshal(body, &seen) != nil {

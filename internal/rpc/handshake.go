@@ -103,7 +103,7 @@ func Dial(ctx context.Context, cfg Config, addr, service string) (*Conn, error) 
 	spoken := cfg.Versions()
 	err = c.greet(cfg, strings.Join([]string{service, name, fmt.Sprintf(versionsFormat, spoken.Oldest, spoken.Floor, spoken.Latest), cfg.Settings}, "\n"))
 	if !stop() {
-		err = errors.New("no handshake in time")
+		err = ErrNoHandshake
 	}
 	if (errors.Is(err, errMismatch) || errors.Is(err, errOtherVersion)) && cfg.Mismatch != nil {
 		cfg.Mismatch(fmt.Errorf("%s: %w", addr, err))
@@ -208,3 +208,6 @@ func (c *Conn) admit(cfg Config, offers func(service string) bool) (string, erro
 	}
 	return service, c.Send([]byte{verdictAdmitted}, cfg.proof("server", request, ours, theirs))
 }
+
+// ErrNoHandshake means that a host took a connection, and its process was too busy to answer, or is paused.
+var ErrNoHandshake = errors.New("no handshake in time")

@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/wire"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/placement"
@@ -24,9 +26,13 @@ import (
 func (e epoch) generation() uint64 { return recovery.Generation(uint64(e)) }
 
 // Survey describes every replica, for a recovery plan.
-func (n *Node) Survey() recovery.Survey {
+func (n *Node) Survey(only ...logtypes.Shard) recovery.Survey {
+	only = slices.Sorted(slices.Values(only))
 	s := recovery.Survey{Node: n.cfg.Name, Incarnation: uint64(n.self.incarnation), Pledges: n.pledges, Vouched: n.vouched, Hears: n.heard()}
 	n.each(func(r *replica) {
+		if _, listed := slices.BinarySearch(only, r.shard); len(only) > 0 && !listed {
+			return
+		}
 		lastTime := r.commitTime
 		if len(r.tail) > 0 {
 			lastTime = r.tail[len(r.tail)-1].time

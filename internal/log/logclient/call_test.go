@@ -3,6 +3,8 @@ package logclient
 import (
 	"context"
 	"log/slog"
+	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -142,4 +144,27 @@ func TestCallsToManyShardsTravelTogether(t *testing.T) {
 			t.Error("a lone call waits")
 		}
 	})
+}
+
+// KN30: 500 clients that gave up after 3 s left a starved log node only dead connections to accept.
+func TestACrowdWaitsLongerForEachHandshakeThatIsLate(t *testing.T) {
+	for crowd, want := range map[int]int32{20: 18, 500: 6} {
+		simtime.Test(t, func(t *testing.T) {
+			var dials atomic.Int32
+			c := New(Config{
+				Cluster: log.Cluster{Shards: 1, Replicas: 1, Founders: []log.Member{{Name: "a", Host: "a", Addr: "a"}}}, Crowd: crowd,
+				RPC: rpc.Config{Dial: func(context.Context, string) (net.Conn, error) {
+					dials.Add(1)
+					near, _ := net.Pipe()
+					return near, nil
+				}},
+			}, slog.New(slog.DiscardHandler), nil)
+			defer c.Close()
+			ctx, cancel := context.WithTimeout(t.Context(), 55*time.Second)
+			defer cancel()
+			if _, err := c.Committed(ctx, 0); err == nil || dials.Load() != want {
+				t.Errorf("one of %d clients dialled %d times, and got %v", crowd, dials.Load(), err)
+			}
+		})
+	}
 }

@@ -19,6 +19,9 @@ const (
 	maxRedialAfter   = 400 * time.Millisecond
 	tryDirectEvery   = 10 * time.Second
 	frameBytes       = 1 << 20
+	// Each dial that runs out of time lets the next take twice as long, up to dialPerClient for each of the crowd. A
+	// busy node would otherwise find in its queue only connections that have been given up, and more with each round.
+	dialPerClient = 50 * time.Millisecond
 )
 
 // node is one log node, and the calls that wait on it.
@@ -29,6 +32,8 @@ type node struct {
 	running          bool // has a goroutine
 	// down keeps calls away until the node has answered a ping.
 	down bool
+	// lateDial is how long the last dial was allowed, if it ran out of that.
+	lateDial time.Duration
 	// relay is a node that has sent a call here since this one was last dialled in vain. It hears this one, so it can pass calls on.
 	relay *node
 	// slowUntil is how long other nodes are asked first, since this one has said that it is slow.
@@ -143,14 +148,23 @@ func (c *Client) converse(n *node) (connected bool, err error) {
 	c.mu.Lock()
 	addr, timeout := n.addr, firstDialTimeout
 	if n.down {
-		timeout *= 2
+		timeout = max(2*timeout, min(2*n.lateDial, time.Duration(c.cfg.Crowd)*dialPerClient))
 	}
 	n.enqueue(&protocol.Request{Op: protocol.OpPing})
 	c.mu.Unlock()
 
 	ctx, cancel := context.WithTimeout(c.ctx, timeout)
-	conn, err := rpc.Dial(ctx, c.cfg.RPC, addr, protocol.Service)
+	dialling := c.cfg.RPC
+	if timeout > 2*firstDialTimeout {
+		dialling.DeadAfter = timeout
+	}
+	began := time.Now()
+	conn, err := rpc.Dial(ctx, dialling, addr, protocol.Service)
 	cancel()
+	n.lateDial = 0 // Only this goroutine uses it.
+	if errors.Is(err, rpc.ErrNoHandshake) && time.Since(began) >= timeout {
+		n.lateDial = timeout
+	}
 	relayed := err != nil
 	if relayed {
 		conn = c.dialRelay(n)

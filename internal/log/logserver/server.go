@@ -429,9 +429,9 @@ func (s *Server) Status() (status Status) {
 	return status
 }
 
-// Survey describes every replica, for a recovery plan.
-func (s *Server) Survey() (survey recovery.Survey) {
-	s.with(func(n *core.Node) { survey = n.Survey() })
+// Survey describes every replica, or only some logs', for a recovery plan.
+func (s *Server) Survey(only ...logtypes.Shard) (survey recovery.Survey) {
+	s.with(func(n *core.Node) { survey = n.Survey(only...) })
 	return survey
 }
 
