@@ -12,6 +12,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/compactor/plan"
+	"github.com/lanternwatch/shardlog/internal/engine"
 	"github.com/lanternwatch/shardlog/internal/replay"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
@@ -31,6 +32,8 @@ type newlyHidden struct {
 	count int
 	rows  []uint32
 	by    []logtypes.Position
+	// only is the delete that hides them all, if there is one.
+	only *shard.Predicate
 	// wanted is set if a summary needs the rows themselves. picked then has them, and times their times.
 	wanted bool
 	picked *block.Block
@@ -129,8 +132,12 @@ func (t *task) findNewlyHidden(ctx context.Context, found *newlyHidden, ahead bo
 		if ahead && d == &deletes[len(deletes)-1] {
 			position = announcedPosition
 		}
-		if position <= found.after {
+		if position <= found.after || len(added) == 0 {
 			return
+		}
+		found.only = nil
+		if found.count == 0 {
+			found.only = d
 		}
 		found.count += len(added)
 		if found.count <= most {
@@ -179,8 +186,11 @@ func (t *task) pick(ctx context.Context, found *newlyHidden, fields []string) er
 	if err != nil {
 		return err
 	}
+	needle, isKnown := t.soleNeedle(found, source.Header)
 	for _, i := range picker.Columns() {
-		if err := picker.Fetch(i, source.Get); err != nil {
+		if isKnown && i == needle.Column {
+			picker.Fill(i, needle.Text)
+		} else if err := picker.Fetch(i, source.Get); err != nil {
 			return err
 		}
 	}
@@ -191,6 +201,18 @@ func (t *task) pick(ctx context.Context, found *newlyHidden, fields []string) er
 		}
 		return err
 	})
+}
+
+// soleNeedle returns the string that all the rows have, if one delete has named them by it. Its column is often the largest that they are picked from.
+func (t *task) soleNeedle(found *newlyHidden, h *block.Header) (_ engine.Needle, ok bool) {
+	if found.only == nil {
+		return engine.Needle{}, false
+	}
+	c, err := t.criterion(*found.only)
+	if err != nil || c.Condition == nil {
+		return engine.Needle{}, false
+	}
+	return engine.SoleNeedle(c.Condition, h)
 }
 
 // takenFrom returns those of the picked rows that a summary is yet to be corrected for, and how many they are.
@@ -242,9 +264,6 @@ func (t *task) correctionOf(ctx context.Context, s *shard.Summary, byBlock map[s
 
 func (t *task) saveCorrections(ctx context.Context, summaries []*shard.Summary, byBlock map[shard.BlockID]*newlyHidden, ahead bool) error {
 	record := shard.CorrectSummaries{Dataset: t.dataset, Through: t.snap.Position, Summaries: make([]shard.CorrectedSummary, len(summaries))}
-	if ahead {
-		record.Announced = t.snap.Announcement.Position
-	}
 	removed := make([]*block.Block, len(summaries))
 	err := t.inParallel(ctx, len(summaries), func(ctx context.Context, t *task, i int) error {
 		s := summaries[i]
@@ -269,10 +288,28 @@ func (t *task) saveCorrections(ctx context.Context, summaries []*shard.Summary, 
 		}
 		rows += removed[i].Rows
 	}
-	saved, err := out.commit(ctx, &record)
+	if err := out.store(ctx); err != nil {
+		return err
+	}
+	if ahead {
+		t.aimAhead(&record)
+	}
+	saved, err := out.name(ctx, &record)
+	if saved && ahead && record.Announced == 0 {
+		t.metrics.overtaken.Inc()
+	}
 	if saved {
 		t.metrics.correctedSummaries.Add(float64(len(summaries)))
 		t.metrics.removedRows.Add(float64(rows))
 	}
 	return err
+}
+
+// aimAhead makes a record one for the announced delete. If that has stopped waiting, and is the very next after the snapshot, the same rows correct the summaries up to it.
+func (t *task) aimAhead(record *shard.CorrectSummaries) {
+	now, _ := t.current()
+	record.Announced = t.snap.Announcement.Position
+	if later := now.DeletesFor(&shard.Block{Stamp: t.snap.Position}); len(later) > 0 && later[0].Announced == record.Announced {
+		record.Announced, record.Through = 0, later[0].Position
+	}
 }

@@ -51,7 +51,7 @@ const (
 type summaryKey struct {
 	shard   logtypes.Shard
 	dataset shard.DatasetID
-	// set is that of a cell. A correction ahead has its announcement here.
+	// set is that of a cell. A correction ahead that took too many rows rests under its announcement here.
 	set   logtypes.Position
 	times shard.Interval
 	kind  summaryKind
@@ -74,6 +74,8 @@ type keeper struct {
 	parsed   map[string]summary.Set // only run uses it
 	// freed has a value once a job has ended.
 	freed chan struct{}
+	// oldWishes paces the filling of wished tables over old history.
+	oldWishes pacer
 
 	mu     sync.Mutex
 	shards map[logtypes.Shard]*keptShard
@@ -111,6 +113,7 @@ func newKeeper(n *Node) *keeper {
 	k := &keeper{Node: n, freed: make(chan struct{}, 1), shards: map[logtypes.Shard]*keptShard{}, resting: map[summaryKey]time.Time{}}
 	slots := max(min(n.cores.Slots(), int(n.cfg.MemoryBytes/2/builderBytes)), 1)
 	k.jobBytes = int(n.cfg.MemoryBytes) / 2 / slots
+	k.oldWishes.share = float64(n.cores.Slots()) / oldWishesShare
 	k.free = [laneCount]int{latestLane: slots + 1, historyLane: (slots + 1) / 2, correctionLane: 4, recordLane: 8}
 	return k
 }
@@ -249,11 +252,7 @@ func (l *shardLook) atDataset(d *worker.Dataset, now logtypes.Time) {
 		l.stock.bytes += int(s.Bytes)
 	}
 	for _, job := range l.policy.Corrections(&d.Dataset) {
-		key := summaryKey{kind: correctKind, times: shard.Interval{From: job.From}}
-		if job.Ahead {
-			key.set = d.Announcement.Position
-		}
-		l.begin(d, key, correctionLane, 0, func(ctx context.Context, t *task) error { return t.correct(ctx, &job) })
+		l.beginCorrection(d, &job)
 	}
 
 	sets := make([]tableSet, len(d.SummarySets))
@@ -280,19 +279,53 @@ func (l *shardLook) atDataset(d *worker.Dataset, now logtypes.Time) {
 
 	jobs = slices.DeleteFunc(jobs, func(job plan.SummaryJob) bool { return slices.Contains(drop.Sets, job.Set.ID) })
 	for _, pass := range plan.InPasses(&d.Dataset, jobs) {
-		l.beginPass(d, pass)
+		l.beginPass(d, pass, now)
 	}
 }
 
-func (l *shardLook) beginPass(d *worker.Dataset, jobs []*plan.SummaryJob) {
+// beginCorrection gives one ahead the same key as one behind, which must wait for it: if the delete comes first, the one becomes the other.
+func (l *shardLook) beginCorrection(d *worker.Dataset, job *plan.CorrectionJob) {
+	key := summaryKey{shard: l.view.Shard, dataset: d.ID, kind: correctKind, times: shard.Interval{From: job.From}}
+	refusal := key
+	if job.Ahead {
+		refusal.set = d.Announcement.Position
+		l.mu.Lock()
+		_, isRefused := l.resting[refusal]
+		l.mu.Unlock()
+		if isRefused {
+			return
+		}
+	}
+	l.begin(d, key, correctionLane, 0, func(ctx context.Context, t *task) error {
+		err := t.correct(ctx, job)
+		if !errors.Is(err, errTooManyRemoved) {
+			return err
+		}
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.resting[refusal] = time.Now().Add(shard.AnnouncementLasts)
+		return nil
+	})
+}
+
+func (l *shardLook) beginPass(d *worker.Dataset, jobs []*plan.SummaryJob, now logtypes.Time) {
 	lane, due := latestLane, jobs[0].Due
 	if due == 0 {
 		lane, due = historyLane, math.MaxInt64
 	}
+	spare := lane == historyLane && !slices.ContainsFunc(jobs, func(job *plan.SummaryJob) bool { return job.Set.Learned })
+	paced := spare && !l.cfg.Hurry && jobs[0].Times.To.Add(l.policy.Summaries.FinestLast) < now
+	if paced && !l.oldWishes.allows(time.Now()) {
+		l.stock.jobs += len(jobs)
+		return
+	}
 	keys := sql.Map(jobs, func(job *plan.SummaryJob) summaryKey { return summaryKey{set: job.Set.ID, times: job.Times} })
 	orders := sql.Map(jobs, func(job *plan.SummaryJob) summaryOrder { return summaryOrder{job, l.parse(job.Set.Spec)} })
 	l.beginTogether(d, keys, lane, due, func(ctx context.Context, t *task, chosen []int) []error {
-		t.spare = lane == historyLane && !slices.ContainsFunc(jobs, func(job *plan.SummaryJob) bool { return job.Set.Learned })
+		if paced {
+			defer l.oldWishes.charge(time.Now())
+		}
+		t.spare = spare
 		return t.summarize(ctx, sql.Map(chosen, func(i int) summaryOrder { return orders[i] }))
 	})
 }
@@ -375,8 +408,6 @@ func (k *keeper) restAfter(key summaryKey, took time.Duration, err error) time.D
 	switch {
 	case err == nil || errors.Is(err, errRemoved) || errors.Is(err, errCramped):
 		return tick // A record that was void must not be tried again before this node has seen why.
-	case errors.Is(err, errTooManyRemoved):
-		return shard.AnnouncementLasts
 	case !errors.Is(err, context.Canceled) && !errors.Is(err, errCostly):
 		k.metrics.summaries.WithLabelValues(failed).Inc()
 		k.logger.Warn("a job for summaries failed, and will be tried again", "shard", key.shard, "dataset", key.dataset, "error", err)

@@ -19,6 +19,7 @@ type metrics struct {
 
 	summaries                                       *prometheus.CounterVec
 	summarizedRows, rereadRows, summaryBytesWritten prometheus.Counter
+	overtaken                                       prometheus.Counter
 	sharedRows, correctedSummaries, removedRows     prometheus.Counter
 }
 
@@ -51,6 +52,7 @@ func newMetrics(reg prometheus.Registerer, stock func() summaryStock) metrics {
 		rereadRows:          counter("reread_rows_total", "Rows read again for tables that finer summaries lacked."),
 		summaryBytesWritten: counter("summary_bytes_total", "Bytes of summaries written."),
 		correctedSummaries:  counter("corrected_summaries_total", "Summaries that were brought up to date with deletes."),
+		overtaken:           counter("overtaken_corrections_total", "Corrections of summaries that were begun for an announced delete, and saved after it."),
 		removedRows:         counter("removed_rows_total", "Deleted rows written beside summaries, for readers to subtract."),
 	}
 	gauge := func(name, help string, of func(summaryStock) int) {

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -412,4 +413,58 @@ func TestTheLaterJobsOfAPassGiveWayWhenMemoryIsShort(t *testing.T) {
 			}
 		}
 	}
+}
+
+// settledWithSlowUploads has summaries of all its rows, and from then on takes a second to store any blob.
+func settledWithSlowUploads(t *testing.T) *summarized {
+	s := newSummarized(t, 1)
+	slow := &slowStore{Store: s.store}
+	s.cfg.Blobs = slow
+	s.restart(time.Hour)
+	s.ingest(40)
+	time.Sleep(2 * time.Minute)
+	slow.isSlow.Store(true)
+	return s
+}
+
+type slowStore struct {
+	blob.Store
+	isSlow atomic.Bool
+}
+
+func (s *slowStore) Put(ctx context.Context, name string, data []byte) error {
+	if s.isSlow.Load() {
+		time.Sleep(time.Second)
+	}
+	return s.Store.Put(ctx, name, data)
+}
+
+func TestAnAnnouncedDeleteWaitsForItsCorrections(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		s := settledWithSlowUploads(t)
+		defer s.stop()
+		s.client.Search = dataset.SearchPolicy{ShardRows: 200, Wait: 9 * time.Second, MaxWait: 9 * time.Second}
+		s.delete("user-7")
+		s.requireCovered()
+		if s.check() == 0 {
+			t.Error("no rows were removed")
+		}
+	})
+}
+
+func TestACorrectionThatItsDeleteOvertakesIsNotMadeTwice(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		s := settledWithSlowUploads(t)
+		defer s.stop()
+		// The vectors take the first second to store, and the removals the next.
+		s.client.Search = dataset.SearchPolicy{Wait: 1800 * time.Millisecond, MaxWait: 1800 * time.Millisecond}
+		s.delete("user-7")
+		time.Sleep(10 * time.Second)
+		s.requireCovered()
+		var overtaken dto.Metric
+		s.must(s.node.metrics.overtaken.Write(&overtaken))
+		if removed := s.check(); removed == 0 || overtaken.GetCounter().GetValue() == 0 {
+			t.Errorf("%d rows were removed, and %v corrections were saved after their delete", removed, overtaken.GetCounter().GetValue())
+		}
+	})
 }

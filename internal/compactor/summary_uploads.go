@@ -58,6 +58,13 @@ func (u *uploads) addRemoval(ctx context.Context, rows *block.Block) (r shard.Re
 
 // commit stores the blobs and appends the record, and reports whether that took effect.
 func (u *uploads) commit(ctx context.Context, record shard.Record) (bool, error) {
+	if err := u.store(ctx); err != nil {
+		return false, err
+	}
+	return u.name(ctx, record)
+}
+
+func (u *uploads) store(ctx context.Context) error {
 	g, uploading := errgroup.WithContext(ctx)
 	g.SetLimit(fetchers)
 	for i, name := range u.names {
@@ -65,8 +72,13 @@ func (u *uploads) commit(ctx context.Context, record shard.Record) (bool, error)
 	}
 	if err := g.Wait(); err != nil {
 		u.client.DiscardRefused(ctx, u.shard, err, u.names...)
-		return false, fmt.Errorf("storing summaries: %w", err)
+		return fmt.Errorf("storing summaries: %w", err)
 	}
+	return nil
+}
+
+// name is commit for blobs that have been stored.
+func (u *uploads) name(ctx context.Context, record shard.Record) (bool, error) {
 	verdict, err := u.append(ctx, record)
 	if err == nil && verdict.Outcome.Abandoned() && len(u.names) > 0 {
 		u.client.Discard(ctx, u.shard, u.names...)

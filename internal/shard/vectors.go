@@ -264,7 +264,7 @@ func (v *Vector) code(c *codec.Codec) {
 type AskSearch struct {
 	Dataset DatasetID
 
-	// Left counts the rows of the blocks that await it, and one for each summary that does.
+	// Left counts the rows of the blocks that await it, and of the summaries that await their correction for it.
 	Left uint64
 }
 
@@ -280,7 +280,7 @@ func (q *AskSearch) answer(m *Machine) {
 	}
 	for _, s := range d.Summaries {
 		if d.AwaitsCorrection(s) {
-			q.Left++
+			q.Left += max(s.Rows, 1)
 		}
 	}
 }
