@@ -247,7 +247,9 @@ func (t *task) addBlock(ctx context.Context, listed *shard.Block, readers ...blo
 	for _, r := range readers {
 		fields = append(fields, r.job.Set.Fields...)
 	}
-	in, textBytes, err := t.openVisible(ctx, listed, fields)
+	var scratch block.Scratch // Builders keep nothing of a column.
+	defer scratch.Release()
+	in, textBytes, err := t.openVisible(ctx, listed, fields, &scratch)
 	if err == nil {
 		err = t.yielding(ctx, textBytes, func() error {
 			for n, r := range readers {
@@ -267,7 +269,7 @@ func (t *task) addBlock(ctx context.Context, listed *shard.Block, readers ...blo
 }
 
 // openVisible fetches some fields of a block, and finds its hidden rows.
-func (t *task) openVisible(ctx context.Context, b *shard.Block, fields []string) (in engine.Block, textBytes int64, _ error) {
+func (t *task) openVisible(ctx context.Context, b *shard.Block, fields []string, scratch *block.Scratch) (in engine.Block, textBytes int64, _ error) {
 	source, err := replay.OpenBlock(ctx, t.cfg.Blobs, t.shard, b)
 	if err != nil {
 		return in, 0, err
@@ -278,6 +280,7 @@ func (t *task) openVisible(ctx context.Context, b *shard.Block, fields []string)
 		return in, 0, err
 	}
 	columns := columnsFor(source.Header, fields)
+	source.Scratch = scratch
 	source, err = source.Prefetch(columns)
 	in = t.columnsOf(source.Header, source)
 	in.Hidden = hidden

@@ -17,7 +17,7 @@ import (
 
 // SearchPolicy says which searches are worth a compactor's while.
 type SearchPolicy struct {
-	// ShardRows is the least that a shard must hold, and DatasetRows the least that
+	// ShardRows is the least that a dataset's only shard must hold, and DatasetRows the least that
 	// a dataset must hold for a delete to wait. Queries search fewer in no time.
 	ShardRows, DatasetRows uint64
 	// Gap is the least time between the passes over a shard.
@@ -41,6 +41,12 @@ const (
 	searchPoll  = 50 * time.Millisecond
 )
 
+// RowsInShard is ShardRows for one of so many shards. A query searches them all, so they share it.
+func (p SearchPolicy) RowsInShard(shards int) uint64 {
+	const mostShares = 16
+	return p.ShardRows / uint64(min(max(shards, 1), mostShares))
+}
+
 // GapFor is the least time between the passes over a shard of so many rows.
 func (p SearchPolicy) GapFor(rows uint64) time.Duration {
 	return max(p.Gap, time.Duration(rows)*gapPerRow)
@@ -54,7 +60,7 @@ func (c *Client) searchAhead(ctx context.Context, record *shard.Delete, shards [
 	var large []logtypes.Shard
 	var total, latest = uint64(0), logtypes.Time(0)
 	for i, load := range loads {
-		if load.Rows >= c.Search.ShardRows {
+		if load.Rows >= c.Search.RowsInShard(len(shards)) {
 			large, total = append(large, shards[i]), total+load.Rows
 		}
 		latest = max(latest, load.Latest)
@@ -77,7 +83,7 @@ func (c *Client) searchAhead(ctx context.Context, record *shard.Delete, shards [
 		for beat.Sleep(ctx, searchPoll) {
 			q := shard.AskSearch{Dataset: record.Dataset}
 			// What is left below this is quicker for queries to search than to wait for.
-			if _, err := shard.Ask(ctx, c.Log, at, &q); err != nil || q.Left < c.Search.ShardRows/2 {
+			if _, err := shard.Ask(ctx, c.Log, at, &q); err != nil || q.Left < c.Search.RowsInShard(len(large))/2 {
 				return err
 			}
 		}

@@ -15,7 +15,9 @@ import (
 // StoredBlock reads single columns of a snapshot's block from the blob store.
 type StoredBlock struct {
 	*block.Header
-	get func(offset, length int64) ([]byte, error)
+	// Scratch, if set, lends the columns their memory.
+	Scratch *block.Scratch
+	get     func(offset, length int64) ([]byte, error)
 }
 
 // OpenBlock reads a block's header. Its columns are read under the same ctx.
@@ -58,7 +60,7 @@ func (r StoredBlock) Prefetch(columns []int) (StoredBlock, error) {
 			return err
 		})
 	}
-	return StoredBlock{r.Header, func(offset, length int64) ([]byte, error) {
+	return StoredBlock{r.Header, r.Scratch, func(offset, length int64) ([]byte, error) {
 		for _, e := range extents {
 			if e.offset <= offset && offset+length <= e.offset+int64(len(e.data)) {
 				return e.data[offset-e.offset:][:length:length], nil
@@ -74,6 +76,9 @@ func (r StoredBlock) Column(i int) (*block.Column, error) {
 	data, err := r.get(info.Offset, info.Length)
 	if err != nil {
 		return nil, err
+	}
+	if r.Scratch != nil {
+		return r.Scratch.DecodePageRun(r.Header, r.Whole(i), data)
 	}
 	return r.Decode(i, data)
 }

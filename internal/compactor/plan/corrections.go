@@ -37,7 +37,7 @@ func (p Policy) Corrections(d *shard.Dataset) (jobs []CorrectionJob) {
 			job.Summaries = append(job.Summaries, s)
 		}
 	}
-	isSearched := len(byStart) > 0 && d.Rows() >= p.Search.ShardRows
+	isSearched := len(byStart) > 0 && p.isSearched(d, d.Rows())
 	for _, start := range slices.Backward(slices.Sorted(maps.Keys(byStart))) {
 		job := byStart[start]
 		awaitsSearch := func(s *shard.Summary) bool {

@@ -39,10 +39,15 @@ func (p Policy) searchesOf(d *shard.Dataset) *searches {
 			s.announced = &d.Deletes[i]
 		}
 	}
-	if rows := d.Rows(); rows >= p.Search.ShardRows {
+	if rows := d.Rows(); p.isSearched(d, rows) {
 		s.gap = logtypes.Time(p.Search.GapFor(rows))
 	}
 	return s
+}
+
+// isSearched reports whether a shard with so many of a dataset's rows gets vectors for deletes that were not announced.
+func (p Policy) isSearched(d *shard.Dataset, rows uint64) bool {
+	return rows >= p.Search.RowsInShard(int(min(uint32(d.Route.To), p.Summaries.Shards)))
 }
 
 // take reports whether b has been given to a search.
