@@ -53,10 +53,11 @@ func (k ClassKey) between(below int) value.Value {
 // A key may have so many values, of so many bytes in all.
 const maxKeyValues, maxKeyBytes = 1 << 18, 16 << 20
 
-// keyCoder numbers the values of a key, or the cells of time if width is set.
+// keyCoder numbers the values of a key, or the cells of time if width is set, or else the combinations of a group if it has one.
 type keyCoder struct {
 	ClassKey
 	width int64
+	group *keyGroup
 	slot  *sql.Expr
 	memo  vector.Memo
 
@@ -70,7 +71,26 @@ type keyCoder struct {
 	codes vector.PerRow
 }
 
-func (c *keyCoder) overflows() bool { return len(c.values) > maxKeyValues || c.bytes > maxKeyBytes }
+// len counts the codes so far.
+func (c *keyCoder) len() int {
+	if c.group != nil {
+		return len(c.group.combinations)
+	}
+	return len(c.values)
+}
+
+// size is the coder's memory in bytes.
+func (c *keyCoder) size() int {
+	const perValue = 96
+	if c.group != nil {
+		return c.group.size()
+	}
+	return perValue*len(c.values) + c.bytes
+}
+
+func (c *keyCoder) overflows() bool {
+	return len(c.values) > maxKeyValues || c.bytes > maxKeyBytes || c.group != nil && c.group.overflows()
+}
 
 func (c *keyCoder) codeOf(v value.Value) uint32 {
 	code, known := c.known[v]
@@ -85,6 +105,9 @@ func (c *keyCoder) codeOf(v value.Value) uint32 {
 func (c *keyCoder) number(s *vector.Scanner, rows vector.Selection) bool {
 	if c.width != 0 {
 		return c.numberCells(s, rows)
+	}
+	if c.group != nil {
+		return c.group.number(s, rows, &c.codes)
 	}
 	if !s.Load(c.slot.Slots) {
 		return false

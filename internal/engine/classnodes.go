@@ -1,11 +1,9 @@
 package engine
 
 import (
-	"math/bits"
 	"slices"
 	"sync"
 
-	"github.com/lanternwatch/shardlog/internal/engine/agg"
 	"github.com/lanternwatch/shardlog/internal/engine/vector"
 	"github.com/lanternwatch/shardlog/internal/sql"
 )
@@ -21,13 +19,8 @@ type classNode struct {
 	// users counts the children, and the tables that have its classes.
 	users int
 
-	// pairs has each class's number in the parent, and 32 bits lower its code.
-	pairs []uint64
-	// direct has one more than each pair's class, or zero, at the parent's number shifted left by codeBits plus the code.
-	// Once that would have over maxDirect entries, slots is an open hash table of the pairs instead.
-	direct   []uint32
-	codeBits uint
-	slots    []classSlot
+	// pairTable numbers the pairs of a parent's class and a code.
+	pairTable
 
 	// rows are those of the chunk that the node takes, and classes are theirs.
 	rows    vector.Selection
@@ -37,15 +30,7 @@ type classNode struct {
 	numberedIn int
 }
 
-const maxDirect = 1 << 21
-
 var spareKept = sync.Pool{New: func() any { return new([]uint32) }}
-
-type classSlot struct {
-	pair uint64
-	// class is one more than the pair's, or zero in an empty slot.
-	class uint32
-}
 
 // A classPass takes one table through one block.
 type classPass struct {
@@ -101,11 +86,10 @@ func (n *classNode) leave() {
 
 // bytes is the memory of the node, and of the nodes and keys above it, which others may share.
 func (n *classNode) bytes() (total int) {
-	const perClass, perSlot, perValue = 16, 16, 96
 	for ; n.parent != nil; n = n.parent {
-		total += perClass*len(n.pairs) + perSlot*len(n.slots) + 4*cap(n.direct)
+		total += n.size()
 		if n.coder != nil {
-			total += perValue*len(n.coder.values) + n.coder.bytes
+			total += n.coder.size()
 		}
 	}
 	return total
@@ -139,7 +123,7 @@ func (n *classNode) number(p *classPass) bool {
 		return false
 	}
 	p.Taken = taken
-	n.pair()
+	n.pair(&n.classes, n.rows, &n.parent.classes, n.parent.len(), n.coder)
 	if n.kept != nil || p.shares && n.users > 1 {
 		if n.kept == nil {
 			n.kept = spareKept.Get().(*[]uint32)
@@ -165,21 +149,25 @@ func (n *classNode) take(p *classPass) bool {
 	return true
 }
 
-func (n *classNode) filter(p *classPass) bool {
-	if !p.Load(n.only.Slots) {
-		return false
+func (n *classNode) filter(p *classPass) (ok bool) {
+	n.rows, ok = rowsWith(p.Scanner, n.only, n.parent.rows)
+	return ok
+}
+
+// rowsWith returns those of some rows that have a value in a slot, and whether the scan may go on.
+func rowsWith(s *vector.Scanner, slot *sql.Expr, all vector.Selection) (vector.Selection, bool) {
+	if !s.Load(slot.Slots) {
+		return nil, false
 	}
-	all, parts := n.parent.rows, p.Fields[n.only.Slot].Parts()
+	parts := s.Fields[slot.Slot].Parts()
 	if len(parts) == 1 {
-		n.rows = p.Locate(parts[0], all).Rows
-		return true
+		return s.Locate(parts[0], all).Rows, true
 	}
 	lacking := all
 	for _, column := range parts {
-		lacking = p.Without(lacking, p.Locate(column, lacking).Rows)
+		lacking = s.Without(lacking, s.Locate(column, lacking).Rows)
 	}
-	n.rows = p.Without(all, lacking)
-	return true
+	return s.Without(all, lacking), true
 }
 
 // noteNumbered follows a pass that has been through the whole block.
@@ -199,99 +187,5 @@ func (n *classNode) release() {
 	}
 	for _, c := range n.children {
 		c.release()
-	}
-}
-
-// pair gives each row the class of its parent's and its code.
-func (n *classNode) pair() {
-	if !n.fitDirect() {
-		n.pairByHash()
-		return
-	}
-	parents, codes := &n.parent.classes, &n.coder.codes
-	for rows := n.rows; ; rows = rows[1:] {
-		rows = rows[pairKnown(&n.classes, parents, codes, rows, n.direct, 1<<n.codeBits):]
-		if len(rows) == 0 {
-			return
-		}
-		r := rows[0]
-		n.classes[r], n.pairs = uint32(len(n.pairs)), append(n.pairs, uint64(parents[r])<<32|uint64(codes[r]))
-		n.direct[parents[r]<<n.codeBits+codes[r]] = uint32(len(n.pairs))
-	}
-}
-
-// pairKnown looks rows up until one is of a new class, and returns how many. With no call in it, it stays in registers.
-//
-//go:noinline
-func pairKnown(classes, parents, codes *vector.PerRow, rows vector.Selection, direct []uint32, stride uint32) int {
-	_, _, _ = *classes, *parents, *codes
-	for i, r := range rows {
-		r %= vector.ChunkRows
-		class := direct[parents[r]*stride+codes[r]]
-		if class == 0 {
-			return i
-		}
-		classes[r] = class - 1
-	}
-	return len(rows)
-}
-
-// fitDirect makes room for all parents and codes so far, or reports that there are too many.
-func (n *classNode) fitDirect() bool {
-	codeBits := uint(bits.Len(uint(len(n.coder.values) - 1)))
-	size := n.parent.len() << codeBits
-	if codeBits == n.codeBits && size <= len(n.direct) {
-		return true
-	}
-	// Clearing a large table for a few rows, such as a merge has, would cost more than hashing them.
-	if size > min(maxDirect, 256*(len(n.pairs)+len(n.rows))) {
-		n.direct = nil
-		return false
-	}
-	if codeBits == n.codeBits && n.direct != nil {
-		n.direct = agg.Extend(n.direct, size)
-		return true
-	}
-	n.direct, n.codeBits, n.slots = agg.Extend(n.direct[:0], size), codeBits, nil
-	for class, pair := range n.pairs {
-		n.direct[uint32(pair>>32)<<codeBits+uint32(pair)] = uint32(class + 1)
-	}
-	return true
-}
-
-func (n *classNode) pairByHash() {
-	n.reserve(len(n.pairs) + len(n.rows))
-	slots, mask, shift := n.slots, uint64(len(n.slots)-1), uint(64-bits.Len(uint(len(n.slots)-1)))%64
-	parents, codes := &n.parent.classes, &n.coder.codes
-	for _, r := range n.rows {
-		pair := uint64(parents[r%vector.ChunkRows])<<32 | uint64(codes[r%vector.ChunkRows])
-		at := pair * pairMixer >> shift
-		for slots[at].pair != pair && slots[at].class != 0 {
-			at = (at + 1) & mask
-		}
-		slot := &slots[at]
-		if slot.class == 0 {
-			n.pairs = append(n.pairs, pair)
-			*slot = classSlot{pair, uint32(len(n.pairs))}
-		}
-		n.classes[r%vector.ChunkRows] = slot.class - 1
-	}
-}
-
-const pairMixer = 0x9e3779b97f4a7c15
-
-// reserve keeps the table at most half full with so many classes.
-func (n *classNode) reserve(classes int) {
-	if 2*classes < len(n.slots) {
-		return
-	}
-	width := bits.Len(uint(classes)) + 1
-	n.slots = make([]classSlot, 1<<width)
-	for class, pair := range n.pairs {
-		at := pair * pairMixer >> (64 - width)
-		for n.slots[at].class != 0 {
-			at = (at + 1) % uint64(len(n.slots))
-		}
-		n.slots[at] = classSlot{pair, uint32(class + 1)}
 	}
 }

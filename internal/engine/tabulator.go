@@ -5,9 +5,7 @@ import (
 	"context"
 	"slices"
 
-	"github.com/lanternwatch/shardlog/internal/base/pool"
 	"github.com/lanternwatch/shardlog/internal/base/value"
-	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/engine/agg"
 	"github.com/lanternwatch/shardlog/internal/engine/dict"
 	"github.com/lanternwatch/shardlog/internal/engine/vector"
@@ -57,8 +55,14 @@ func NewTabulator(orders []Tabulation) *Tabulator {
 	t := &Tabulator{}
 	t.env = agg.Env{Plan: &sql.Plan{Grouped: true, Counted: true}, Dictionaries: new(dict.BySlot), State: new(agg.RowCounter)}
 	plan := t.env.Plan
+	uses := map[string]int{}
 	for _, order := range orders {
-		table := &Table{Tabulation: order, node: t.nodeOf(order)}
+		for _, key := range order.Keys {
+			uses[key.Field]++
+		}
+	}
+	for _, order := range orders {
+		table := &Table{Tabulation: order, node: t.nodeOf(order, uses)}
 		for _, m := range order.Measures {
 			const anyWarning = 1
 			plan.Aggs = append(plan.Aggs, &sql.Agg{Func: m.Func, Arg: t.withOwnSlots(m.Arg), Warn: anyWarning})
@@ -93,8 +97,17 @@ func (t *Tabulator) slot(field string) *sql.Expr {
 }
 
 // nodeOf returns the node with a table's classes. Events are left out only past the nodes that earlier tables have anyway.
-func (t *Tabulator) nodeOf(order Tabulation) *classNode {
+// uses counts the tables that have each field as a key.
+func (t *Tabulator) nodeOf(order Tabulation, uses map[string]int) *classNode {
 	coders := sql.Map(order.Keys, func(key ClassKey) *keyCoder { return t.coder(key, 0) })
+	own := len(coders)
+	for own > 0 && uses[coders[own-1].Field] == 1 {
+		own--
+	}
+	if len(coders)-own > 1 {
+		group := &keyCoder{group: newKeyGroup(coders[own:])}
+		coders = append(coders[:own], group)
+	}
 	if order.Width != 0 {
 		coders = append(coders, t.coder(ClassKey{}, order.Width))
 	}
@@ -263,56 +276,6 @@ func (table *Table) used() []uint32 {
 // Events counts those of each class so far.
 func (table *Table) Events() []uint64 {
 	return sql.Map(table.used(), func(class uint32) uint64 { return table.events.Counts[class] })
-}
-
-var spareBuilders pool.Of[block.Builder]
-
-// EncodeKeys returns the block of the classes, of which there must be some.
-func (table *Table) EncodeKeys() ([]byte, error) {
-	b := spareBuilders.Get()
-	defer spareBuilders.Put(b)
-	defer b.Reset()
-	classes := table.used()
-	times := slices.Repeat([]int64{table.Start}, len(classes))
-	for n := table.node; n.parent != nil; n = n.parent {
-		if n.coder == nil {
-			continue
-		}
-		var field *block.Field
-		if n.coder.width == 0 {
-			var err error
-			field, err = b.Field([]byte(n.coder.Field))
-			if err != nil {
-				return nil, err
-			}
-		}
-		firstUses := make([]int, len(n.coder.values)) // one more than the place among the field's strings
-		for row, class := range classes {
-			pair := n.pairs[class]
-			classes[row] = uint32(pair >> 32)
-			switch v := n.coder.values[uint32(pair)]; v.Kind() {
-			case value.KindTime:
-				times[row] = v.Nanos()
-			case value.KindBool:
-				field.AddBool(uint32(row), v.Bool())
-			case value.KindInt:
-				field.AddInt(uint32(row), v.Int())
-			case value.KindFloat:
-				field.AddFloat(uint32(row), v.Float())
-			case value.KindString:
-				if first := &firstUses[uint32(pair)]; *first > 0 {
-					field.RepeatText(uint32(row), *first-1)
-				} else {
-					field.AddText(uint32(row), []byte(v.Str()))
-					*first = field.Texts()
-				}
-			}
-		}
-	}
-	for _, t := range times {
-		b.EndRow(t)
-	}
-	return b.Encode(block.Fast)
 }
 
 // AppendStates encodes a measure for ReadStates, or reports that it has been given up.

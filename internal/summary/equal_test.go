@@ -222,3 +222,26 @@ func TestTablesAnswerAsScansDo(t *testing.T) {
 		t.Error("that is too few to show anything")
 	}
 }
+
+// A table that shares no key with another numbers them all as one group.
+func TestALoneTableAnswersAsScansDo(t *testing.T) {
+	grouped := 0
+	for seed := range uint64(6) {
+		rng := rand.New(rand.NewPCG(seed, 73))
+		tr := newTrial(t, rng)
+		for range 15 {
+			text := fmt.Sprintf(summarytest.Query(rng, "events", "5 minutes", "1 hour"), "true")
+			plan := must(planOf(text, ""))
+			need := must(NeedOf(plan))
+			data := tr.summarize(need.Wish(value.Day), testHour)
+			for _, c := range must(ReadDirectory(data)).Choices(need) {
+				if tr.compare(text, plan, data, c) && len(c.Spec.Keys) > 1 {
+					grouped++
+				}
+			}
+		}
+	}
+	if grouped < 20 {
+		t.Errorf("only %d tables of several keys answered", grouped)
+	}
+}

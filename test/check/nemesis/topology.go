@@ -183,6 +183,7 @@ var counted = []string{
 	"compactions_total", "compaction_delete_races_total", "compaction_searched_blocks_total", "compaction_helped_blocks_total",
 	"compaction_clustered_blocks_total", "compaction_regrouped_blocks_total", "compaction_missed_blocks_total",
 	"summaries_total", "compaction_corrected_summaries_total", "compaction_removed_rows_total", "query_summaries_read_total",
+	"compaction_shared_rows_total", "compaction_overtaken_corrections_total", "query_summaries_searched_blocks_total",
 	"checkpoints_total", "receipt_files_total", "log_trimmed_records_total", "blobs_collected_total",
 	"query_summaries_removed_rows_total", "query_summary_answers_total",
 	"readers_evicted_total", "log_elections_total", "log_damage_total", "blob_repaired_copies_total", "query_blocks_cached_total",
