@@ -16,7 +16,7 @@ const maxGapBytes = 48 << 10
 type Get func(offset, length int64) ([]byte, error)
 
 // Picker copies some rows of some columns into a small block of their own. Each
-// column needs one call to Take, Fill or Fetch. Those may run side by side.
+// column needs one call to Take or Fetch. Those may run side by side.
 type Picker struct {
 	header  *Header
 	rows    []uint32
@@ -68,15 +68,6 @@ func (p *Picker) Columns() []int { return slices.Sorted(maps.Keys(p.columns)) }
 
 // Take gives the picker all of column i.
 func (p *Picker) Take(i int, c *Column) { p.columns[i].decoded = c }
-
-// Fill tells the picker that all of its rows have one string in column i.
-func (p *Picker) Fill(i int, text string) {
-	c := p.columns[i]
-	c.rows, c.vals = make([]uint32, len(p.rows)), slices.Repeat([]int64{int64(c.texts.Intern([]byte(text)))}, len(p.rows))
-	for n := range c.rows {
-		c.rows[n] = uint32(n)
-	}
-}
 
 // Fetch gets the pages of column i that are needed. It decodes nothing, unless the
 // dictionary is so large that it pays to learn first which pages of it are needed.

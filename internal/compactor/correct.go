@@ -12,7 +12,6 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/compactor/plan"
-	"github.com/lanternwatch/shardlog/internal/engine"
 	"github.com/lanternwatch/shardlog/internal/replay"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
@@ -32,8 +31,6 @@ type newlyHidden struct {
 	count int
 	rows  []uint32
 	by    []logtypes.Position
-	// only is the delete that hides them all, if there is one.
-	only *shard.Predicate
 	// wanted is set if a summary needs the rows themselves. picked then has them, and times their times.
 	wanted bool
 	picked *block.Block
@@ -132,12 +129,8 @@ func (t *task) findNewlyHidden(ctx context.Context, found *newlyHidden, ahead bo
 		if ahead && d == &deletes[len(deletes)-1] {
 			position = announcedPosition
 		}
-		if position <= found.after || len(added) == 0 {
+		if position <= found.after {
 			return
-		}
-		found.only = nil
-		if found.count == 0 {
-			found.only = d
 		}
 		found.count += len(added)
 		if found.count <= most {
@@ -186,11 +179,8 @@ func (t *task) pick(ctx context.Context, found *newlyHidden, fields []string) er
 	if err != nil {
 		return err
 	}
-	needle, isKnown := t.soleNeedle(found, source.Header)
 	for _, i := range picker.Columns() {
-		if isKnown && i == needle.Column {
-			picker.Fill(i, needle.Text)
-		} else if err := picker.Fetch(i, source.Get); err != nil {
+		if err := picker.Fetch(i, source.Get); err != nil {
 			return err
 		}
 	}
@@ -201,18 +191,6 @@ func (t *task) pick(ctx context.Context, found *newlyHidden, fields []string) er
 		}
 		return err
 	})
-}
-
-// soleNeedle returns the string that all the rows have, if one delete has named them by it. Its column is often the largest that they are picked from.
-func (t *task) soleNeedle(found *newlyHidden, h *block.Header) (_ engine.Needle, ok bool) {
-	if found.only == nil {
-		return engine.Needle{}, false
-	}
-	c, err := t.criterion(*found.only)
-	if err != nil || c.Condition == nil {
-		return engine.Needle{}, false
-	}
-	return engine.SoleNeedle(c.Condition, h)
 }
 
 // takenFrom returns those of the picked rows that a summary is yet to be corrected for, and how many they are.
