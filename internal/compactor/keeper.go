@@ -338,6 +338,13 @@ func (l *shardLook) chooseTables(d *worker.Dataset, sample *shard.Block, sets []
 		})
 		return
 	}
+	if learned, isDue := l.mayRelearn(l.view.Shard, d.ID, sets, sample, now); isDue {
+		l.begin(d, summaryKey{kind: chooseKind}, historyLane, math.MaxInt64, func(ctx context.Context, t *task) error {
+			l.decline(t.shard, d.ID, learningAgain)
+			return t.addSet(ctx, sample, true, func(in engine.Block) (summary.Set, error) { return summary.Relearn(ctx, learned, in, l.cfg.Hurry) })
+		})
+		return
+	}
 	open := l.openWishes(l.view.Shard, d.ID, sets, all)
 	if len(open) == 0 || len(sets) == shard.MaxSummarySets || !l.hasRoomForBytes(&d.Dataset) {
 		return

@@ -16,6 +16,7 @@ import (
 
 // A dataset's first set of tables is learned from its rows. Each further set has tables that queries have wished for,
 // and is filled over history. When there are too many sets, one is made for all the wishes, and the others go once it is filled.
+// Likewise, a set is learned again if the rows have changed much, and takes the place of the first.
 
 const (
 	// wishesGather is how long after the last new wish a set is made, so that a dashboard's panels share one.
@@ -27,7 +28,7 @@ const (
 	// Those for wishes may always take leastWishedCost.
 	busyCost, quietCost, leastWishedCost = 300, 800, 50
 	busyRows                             = 20 << 20
-	// A wish that did not fit is not tried again for declinedFor.
+	// A wish that did not fit is not tried again for declinedFor. The learned set is compared with the newest rows as often.
 	declinedFor = 6 * time.Hour
 	// No set is added while the summaries that last take over one in bytesShare of what the blocks do, plus freeBytes for the whole dataset.
 	bytesShare, freeBytes = 20, 1 << 30
@@ -72,12 +73,13 @@ func (all wishes) haveGathered(now logtypes.Time) bool {
 		len(all) > 0 && !slices.ContainsFunc(all, func(w wish) bool { return now < w.made.Add(wishesGather) })
 }
 
-// needless returns the sets that can't be used, or that serve no wish which a learned or a later set does not.
+// needless returns the sets that can't be used, that have been learned again, or that serve no wish which a learned or a later set does not.
 func needless(sets []tableSet, all wishes) (ids []logtypes.Position) {
 	for i, set := range sets {
 		others := slices.DeleteFunc(slices.Clone(sets), func(other tableSet) bool { return !other.filled || !other.Learned && other.ID <= set.ID })
 		left := all.unservedBy(others)
-		if set.tables == nil || !set.Learned && len(left.unservedBy(sets[i:i+1])) == len(left) {
+		isRelearned := set.Learned && slices.ContainsFunc(others, func(other tableSet) bool { return other.Learned && other.ID > set.ID })
+		if set.tables == nil || isRelearned || !set.Learned && len(left.unservedBy(sets[i:i+1])) == len(left) {
 			ids = append(ids, set.ID)
 		}
 	}
@@ -97,6 +99,18 @@ func (k *keeper) openWishes(s logtypes.Shard, id shard.DatasetID, sets []tableSe
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	return slices.DeleteFunc(open, func(w wish) bool { return time.Since(k.declined[declinedWish{s, id, w.spec}]) < declinedFor })
+}
+
+// learningAgain stands among declined wishes for the learning of a new set.
+var learningAgain = wishes{{}}
+
+// mayRelearn reports whether it is time to compare a dataset's one learned set with a sample, which must be of new rows.
+func (k *keeper) mayRelearn(s logtypes.Shard, id shard.DatasetID, sets []tableSet, sample *shard.Block, now logtypes.Time) (learned summary.Set, isDue bool) {
+	all := slices.DeleteFunc(slices.Clone(sets), func(set tableSet) bool { return !set.Learned })
+	if len(all) != 1 || len(sets) == shard.MaxSummarySets || now < all[0].Added.Add(declinedFor) || now > sample.MaxTime.Add(time.Hour) {
+		return nil, false
+	}
+	return all[0].tables, len(k.openWishes(s, id, nil, learningAgain)) > 0
 }
 
 func (k *keeper) decline(s logtypes.Shard, id shard.DatasetID, declined wishes) {
@@ -163,7 +177,7 @@ func (t *task) addSet(ctx context.Context, sample *shard.Block, learned bool, ch
 		tables, err = choose(in)
 		return err
 	})
-	if err != nil || len(tables) == 0 && !learned {
+	if err != nil || len(tables) == 0 && (!learned || slices.ContainsFunc(t.snap.SummarySets, func(set *shard.SummarySet) bool { return set.Learned })) {
 		return err
 	}
 	set := shard.SummarySet{Spec: tables.Encode(), Fields: tables.Fields(), Learned: learned}

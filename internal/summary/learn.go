@@ -271,6 +271,28 @@ func Learn(ctx context.Context, sample engine.Block, hurry bool) (Set, error) {
 	return kept, l.err
 }
 
+// Relearn is Learn for events that have changed so much since a set was learned that it is of little use. Otherwise it returns nil. A new set is
+// made for all history, so a field that has only been added does not count: wishes see to those.
+func Relearn(ctx context.Context, learned Set, sample engine.Block, hurry bool) (Set, error) {
+	const mostGrowth = 8
+	l := newSampler(ctx, sample)
+	fields := l.profiles()
+	l.countValues(fields)
+	isGone := func(name string) bool { return !slices.ContainsFunc(fields, func(p profile) bool { return p.name == name }) }
+	switch {
+	case len(learned) == 0, slices.ContainsFunc(learned[:1].Fields(), isGone):
+	case l.classesOf(learned[0].Keys, "") > mostGrowth*baseClasses:
+	case len(l.base(fields)) > 2*len(learned[0].Keys):
+	default:
+		return nil, l.err
+	}
+	set, err := Learn(ctx, sample, hurry)
+	if learned.Serves(set) {
+		return nil, err
+	}
+	return set, err
+}
+
 func (p profile) worthAsSide() float64 { return p.share * math.Log(float64(p.values)) }
 
 // exclusive returns the first of some fields and up to so many in all, of which no event has two, that are worth most. One table has those
