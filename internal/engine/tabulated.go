@@ -22,6 +22,7 @@ type TableOrder interface {
 
 var (
 	errTableGivenUp = errors.New("a table has too many classes")
+	errTableLost    = errors.New("a table has fewer events than those that were merged into it")
 	errOnlyATable   = errors.New("a table's plan has no answer, and its result stays on its node")
 )
 
@@ -109,6 +110,8 @@ type tabulating struct {
 	removed   []*block.Table
 	// removing has scans give their rows to removed.
 	removing bool
+	// merged counts the events of the tables that were added.
+	merged int64
 }
 
 func (t *tabulating) table() *Table {
@@ -152,6 +155,7 @@ func (t *tabulating) addTabulated(from *Tabulated) error {
 		}
 	}
 	t.keepRemoved(from.removed)
+	t.merged += from.events
 	return t.addClasses(context.Background(), &from.classes, sql.AllTime)
 }
 
@@ -217,6 +221,9 @@ func (t *tabulating) encode() (_ Encoded, err error) {
 	for _, n := range made.classes.Events {
 		made.events += int64(n)
 	}
+	if made.events < t.merged {
+		return Encoded{}, errTableLost
+	}
 	keys, err := t.keys()
 	if err != nil {
 		return Encoded{}, err
@@ -257,9 +264,11 @@ func (t *tabulating) keys() (*block.Table, error) {
 }
 
 // empty disregards removed rows, which are among the events unless they lack the table's Only field.
-func (t *tabulating) empty() bool { return t.tabulator == nil || len(t.table().Events()) == 0 }
+func (t *tabulating) empty() bool {
+	return t.merged == 0 && (t.tabulator == nil || len(t.table().Events()) == 0)
+}
 
-func (t *tabulating) reset() { t.tabulator, t.removed = nil, nil }
+func (t *tabulating) reset() { t.tabulator, t.removed, t.merged = nil, nil, 0 }
 
 func (t *tabulating) Size() (bytes int) {
 	if t.tabulator != nil {
