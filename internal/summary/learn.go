@@ -278,7 +278,9 @@ func Relearn(ctx context.Context, learned Set, sample engine.Block, hurry bool) 
 	l := newSampler(ctx, sample)
 	fields := l.profiles()
 	l.countValues(fields)
-	isGone := func(name string) bool { return !slices.ContainsFunc(fields, func(p profile) bool { return p.name == name }) }
+	isGone := func(name string) bool {
+		return !slices.ContainsFunc(fields, func(p profile) bool { return p.name == name })
+	}
 	switch {
 	case len(learned) == 0, slices.ContainsFunc(learned[:1].Fields(), isGone):
 	case l.classesOf(learned[0].Keys, "") > mostGrowth*baseClasses:
