@@ -17,9 +17,9 @@ import (
 // promptFollowTries is how often a subscription is tried before it rests between tries.
 const promptFollowTries = 6
 
-// These are about how often the whole crowd tries again to follow the control log, and
+// These are about how often the whole crowd tries again to read the control log, and
 // to get its state. That is large: sent to all at once, it would reach none in time.
-const controlFollowEvery, controlInspectEvery = time.Millisecond, 5 * time.Millisecond
+const controlReadEvery, controlInspectEvery = time.Millisecond, 5 * time.Millisecond
 
 // A call is one request through all its tries. It is pending at one node, or
 // waits to be retried, or has its reply.
@@ -184,14 +184,16 @@ func (c *Client) retryAfter(k *call) time.Duration {
 	if k.tries > 50 {
 		longest *= 4
 	}
-	// Every client makes these two calls, however idle it is.
+	wait := min(time.Millisecond<<min(k.tries-2, 16), longest)
+	// Every client reads the control log, and asks it for the time, however idle it is.
 	switch crowd := time.Duration(c.cfg.Crowd); {
-	case k.Shard == logtypes.Control && k.Op == protocol.OpFollow:
-		longest = max(longest, crowd*controlFollowEvery)
-	case k.Shard == logtypes.Control && k.Op == protocol.OpInspect && crowd*controlInspectEvery > longest:
+	case k.Shard != logtypes.Control || k.Op == protocol.OpAppend:
+		return wait
+	case k.Op == protocol.OpInspect && crowd*controlInspectEvery > longest:
 		return crowd * controlInspectEvery
+	default:
+		return max(wait, crowd*controlReadEvery)
 	}
-	return min(time.Millisecond<<min(k.tries-2, 16), longest)
 }
 
 func (c *Client) onReply(n *node, p *protocol.Reply) {

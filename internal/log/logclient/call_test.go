@@ -22,6 +22,10 @@ func TestACrowdAsksForTheControlLogNoMoreOftenThanAFew(t *testing.T) {
 		if perSecond := float64(crowd) / c.retryAfter(control).Seconds(); perSecond > 201 {
 			t.Errorf("%d clients make %.0f tries a second", crowd, perSecond)
 		}
+		control.Op, control.tries = protocol.OpTime, 3
+		if perSecond := float64(crowd) / c.retryAfter(control).Seconds(); perSecond > 1001 {
+			t.Errorf("%d clients ask for the time %.0f times a second", crowd, perSecond)
+		}
 		if wait := c.retryAfter(&call{Request: protocol.Request{Op: protocol.OpAppend}, tries: 20}); wait > 100*time.Millisecond {
 			t.Errorf("among %d clients an append waits %v for its next try", crowd, wait)
 		}
