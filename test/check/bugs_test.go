@@ -33,6 +33,7 @@ const (
 	// lateResends lasts for several lives of a key.
 	lateResends = "--faults=kill --hold=1s --duration=80s --key-window=12s --also=marks"
 	summarized  = "--faults=kill --hold=1s --rest=3s --duration=40s --no-erasure --also=summaries"
+	crowds      = calm + " --no-erasure --also=crowds"
 	// restarts leaves time for views to be saved, and then has them built again.
 	// Slices are also read to be merged, and by builds that the next restart cuts short. Only one that reached an answer was checked.
 	restarts = "--faults=kill-all,rolling-restart --hold=1s --rest=12s --duration=100s --watch-rate=10000" +
@@ -76,6 +77,11 @@ var plantedBugs = []plantedBug{
 		"began := time.Now()\nresult, err := v.cfg.Scanner.Scan(ctx, job, snapshots)\n" +
 			"if time.Since(began) > 100*time.Millisecond && len(snapshots) > 1 {\nresult, err = v.cfg.Scanner.Scan(ctx, job, snapshots[1:])\n}",
 		"--faults=overload --hold=3s --duration=20s --watch-rate=4000"},
+	{history.Exact, "a shared scan gives the rows that pass two filters only to the second", "engine/strata.go", "append(slices.Clone(w.strata[at].passes), f)", "[]*selected{f}", crowds},
+	{history.Exact, "an instalment lacks its first second", "query/leaf/instalment.go", "max(plan.Range.Min, i.Since)", "max(plan.Range.Min, i.Since+1e9)", crowds},
+	{history.OnePosition, "each instalment takes a snapshot of its own", "query/instalments.go",
+		"	answer, err := n.query(ctx, tenant, req, readTimeout)\n	if err == nil && s.positions != nil && ",
+		"s.hold = leaf.NewHold(s.hold.Datasets...)\nanswer, err := n.query(ctx, tenant, req, readTimeout)\nif false && ", crowds},
 	{history.OnePosition, "each of a statement's scans takes a snapshot of its own", "query/composite.go",
 		"moved = moved || seen && earlier != r.Position", "_, _ = earlier, seen\nc.hold = leaf.NewHold(c.hold.Datasets...)", kills},
 	{history.Covers, "a query does not ask the log how far it has got", "query/leaf/snapshots.go",
