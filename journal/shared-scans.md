@@ -44,5 +44,20 @@ States for each block took 532 to 893 without the top tens, and 1,197 with them.
 | States for each block | 15% |
 | And cheap panels first | **4%** |
 | States for a pass | 47% |
+| And the longer forecast, with a meter of load that saw only the cluster's processes, for 60 s | 78% |
 
-The goal is 90%. Each is one run.
+Each is one run, and the goal is 90%. The last is what quiet cores should give. In it no rule went `unknown`, and other tenants' alerts had a p99 of 70 ms, after 400 ms in a warm-up that had not settled. 40 of the crowd's 2,700 queries timed out, from 116 of 2,250.
+All of the crowd's views take about 70 CPU-seconds, of which the dear classes take two thirds. People arrive over ten seconds, so the cheap class takes one and a half passes.
+
+`scoped-crowd` had 73% of its panels within 1 s before, and 96% after, with that meter. Views of tables came in between, and the gain is probably theirs.
+
+## After a kill of all query nodes
+
+With the same load and meter, `kill:all-query` was back in **57 s** in one run, and **not within 52 s** in another, on a machine with a load average of up to 500. Alerts took 36 and 37 s. The goal is 10 s. There is no run of an earlier build to compare.
+
+A log of the second run's steps showed why. The largest tenant's 60 alerts take about 17 CPU-seconds to build, at 6 ns a row each. Their keys and filters are too varied to share much. For the first 20 s that tenant has only its equal share of the processors, and its panels wait for its alerts, as they should. So [UA1](bugs/ua1-slow-after-a-cold-start.md) stands: only saved views of alerts, or far cheaper builds, would reach the goal.
+
+## Not built
+
+- **A crowd's builds on all query nodes.** The request for help has one plan, and would need many. One machine would show no gain.
+- **Shared states for a top ten of users.** Its strata have about as many states as rows.
