@@ -31,6 +31,14 @@ No function has over 2%. A row is decoded once and copied once on its way into t
 
 **The limit.** Decoding, numbering and one cube are about 150 ns. With every saving below that was not built, I estimate 0.8 µs at this size. Going lower needs fewer and cheaper requests, and no change to views gives that.
 
+**Other loads,** after all of the changes but that for long strings, and with no run of the old build beside them:
+
+| | µs an event | |
+| --- | --: | --- |
+| `steady` at 500,000 events/s on five cores | 2.08 | Every limit held. Backfills lasted into the measured minute, and were 316 ns of it |
+| `varied` at 200,000 on three | 3.09 | Panels' p99 **missed**, at 270 ms, and the cold start refused up to a tenth of the queries for a minute. Intake was 500 ns, over half of it for free text, and slices 306 |
+| 1,000 rules a tenant, at 100,000 on three | 5.36 | Every limit held. The cold start refused 5% for ten seconds. Requests and the scheduler were two fifths, folding a seventh |
+
 ## What gained
 
 | Change | Measured by | Before | After |
@@ -39,6 +47,7 @@ No function has over 2%. A row is decoded once and copied once on its way into t
 | The dictionary has buckets of four slots, which it searches without branches, and takes short strings as they are | `BenchmarkNumberStrings`, ns a row while it grows | 56 to 59 | 41 to 44 |
 | | The same, once it has grown | 24 to 28 | 21 to 24, and no gain in a rerun |
 | Numbers are appended without a copy between | `BenchmarkFlow`, ns a row | 144 | 138 |
+| Long strings are looked up many at a time | `BenchmarkAppendFreeText`, ns of user time a row | 235 to 280 | 160 to 185 |
 | A backfill runs beside the maintainer, in parts of 2 million rows | Not timed alone. It saves no CPU, but advances no longer wait for it | | |
 
 ## What lost
@@ -56,6 +65,7 @@ I had guessed that summaries doubled panels' p99 because a panel with a view sti
 | | Estimated saving |
 | --- | --- |
 | **Read a cold tenant's rows into the flow first,** in segments that can gain a field, and build all views from there | 24 of the 52 CPU-seconds of builds and backfills. The best next step |
+| One evaluation for the rules that are due together. They already share `now()` and one question to the log | Not estimated |
 | Advances that copy less of their state | 20 ns |
 | Keeping a sliding plan at first sight | 13 ns |
 | A kernel for the cube's extremes | 12 ns |
