@@ -63,10 +63,12 @@ type Client struct {
 	witnesses  map[logtypes.Shard][]*node
 	subscribed map[logtypes.Shard][]*call
 	resting    map[*call]struct{} // subscriptions that are at no node
-	lastID     uint64
-	pace       pace
-	rule       topology.Rule
-	candidates []placement.Node // scratch
+	// witnessesSilentAt is when a read last gave up waiting for them.
+	witnessesSilentAt time.Time
+	lastID            uint64
+	pace              pace
+	rule              topology.Rule
+	candidates        []placement.Node // scratch
 }
 
 var _ log.Log = (*Client)(nil)

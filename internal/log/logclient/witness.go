@@ -23,6 +23,8 @@ const (
 	// Reads that find more than crowdedCalls waiting at their sequencer leave the confirming to it. They would wait for
 	// their turn anyway, and witnesses would double the calls of a client that may already be behind.
 	crowdedCalls = 32
+	// After witnesses have been silent, none is asked for restAfterSilence. Their calls queue with other clients', where a round's go first.
+	restAfterSilence = time.Second
 )
 
 // An inquiry gathers the testimony for one try of a read. Client.mu guards it.
@@ -58,7 +60,7 @@ func (c *Client) UseWitnesses() { c.usesWitnesses.Store(true) }
 func (c *Client) beginInquiry(k *call, sequencer *node) {
 	isRead := k.Op == protocol.OpCommitted || k.Op == protocol.OpRead || k.Op == protocol.OpInspect
 	k.Provisional = isRead && !k.unproven && k.Shard != logtypes.Control && c.usesWitnesses.Load() &&
-		len(sequencer.pending)-sequencer.follows <= crowdedCalls
+		len(sequencer.pending)-sequencer.follows <= crowdedCalls && time.Since(c.witnessesSilentAt) >= restAfterSilence
 	if !k.Provisional {
 		return
 	}
@@ -210,6 +212,7 @@ func (c *Client) onLate(q *inquiry, claimTook time.Duration) {
 	switch {
 	case q.isOver():
 	case q.hedged || c.ctx.Err() != nil:
+		c.witnessesSilentAt = time.Now()
 		c.giveUp(q)
 	default:
 		q.hedged = true

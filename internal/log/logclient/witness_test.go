@@ -155,6 +155,10 @@ func TestAProvisionalAnswerCountsOnlyOnceAWitnessBearsItOut(t *testing.T) {
 			c.claim(c.b)
 			time.Sleep(leastLate + leastPatience)
 			c.expectConfirmation()
+			c.begin(c.a)
+			c.expectConfirmation()
+			time.Sleep(restAfterSilence)
+			c.begin(c.a, c.b)
 		},
 	} {
 		t.Run(name, func(t *testing.T) { inCourt(t, play) })
