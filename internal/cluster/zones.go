@@ -82,7 +82,7 @@ func (z Zones) String() string {
 // events run on every host. Log nodes and retention workers have little to do, and log nodes all talk to each
 // other, so their packets grow with the square of their number. See journal/runs/where-the-time-goes.md.
 func (z Zones) UsualCount(role Role) (count int) {
-	const fewInAZone, hostsForEach = 3, 4
+	const fewInAZone, hostsForEach = 3, 3
 	if role != Log && role != Retention {
 		return len(z)
 	}

@@ -47,7 +47,7 @@ func TestPlansSurviveAZoneOrSayWhyNot(t *testing.T) {
 }
 
 func TestLogNodesGrowMoreSlowlyThanHosts(t *testing.T) {
-	for hosts, want := range map[int]int{6: 6, 12: 9, 36: 9, 64: 18} {
+	for hosts, want := range map[int]int{6: 6, 12: 9, 27: 9, 64: 22} {
 		zones := Zones{}
 		for i := range hosts {
 			zones[strconv.Itoa(i)] = strconv.Itoa(i % 3)
