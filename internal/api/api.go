@@ -40,6 +40,9 @@ type Config struct {
 	Machine func() *operator.Machine
 	Spare   func() int64
 
+	// Yielding, if set, reports whether the node is unready only because it has left its work to others that have more processor time.
+	Yielding func() bool
+
 	Versions Versions
 	Cluster  *cluster.File
 	// ClusterPath is where Cluster was read from.

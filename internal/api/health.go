@@ -29,6 +29,9 @@ func (s *server) routeNode() {
 		if s.Warning != nil {
 			status.Warning = s.Warning()
 		}
+		if s.Yielding != nil && s.Yielding() {
+			status = operator.NodeStatus{Ready: true, Warning: "much of its machine's processor time is stolen, so other nodes do its work while they have room"}
+		}
 		if s.Detail != nil {
 			status.Detail = s.Detail()
 		}

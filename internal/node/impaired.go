@@ -74,6 +74,6 @@ func judgeImpairment(ctx context.Context, failing func() error, hasReadyPeer fun
 }
 
 func (n *node) hasReadyPeer(ctx context.Context) bool {
-	peers := n.askSome(ctx, func(m cluster.Member) bool { return m.Role == n.self.Role && m.Name != n.self.Name })
+	peers := n.askSome(ctx, comparedPeers, func(m cluster.Member) bool { return m.Role == n.self.Role && m.Name != n.self.Name })
 	return slices.ContainsFunc(peers, func(c operator.Condition) bool { return c.Ready })
 }

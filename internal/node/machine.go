@@ -61,3 +61,23 @@ func (n *node) watchMachine(watcher func(context.Context, operator.Machine)) {
 		return nil
 	})
 }
+
+// averagedPeers is how many nodes are asked for their load. With five and a vote, one of a node's many tries
+// found room by chance in a cluster that had none, and a fifth of the hosts left their work to the rest.
+const averagedPeers = 12
+
+// meanLoad counts a peer as full if it has given up work, says nothing of its machine, or is under the same kernel.
+func meanLoad(own operator.Machine, peers []operator.Condition) float64 {
+	if len(peers) == 0 {
+		return 1
+	}
+	sum := 0.0
+	for _, c := range peers {
+		if c.Ready && c.Machine != nil && c.Machine.Boot != own.Boot {
+			sum += c.Machine.Load
+		} else {
+			sum++
+		}
+	}
+	return sum / float64(len(peers))
+}

@@ -115,9 +115,9 @@ type node struct {
 	warming  func() bool
 	slow     atomic.Bool
 	impaired atomic.Bool
-	// robbed says that stolen time is all that makes it slow, and relieved is as relief.go has it.
-	robbed, relieved atomic.Bool
-	machine          machineWatch
+	// robbed says that stolen time is all that makes it slow, and wasRobbed that it was so the last time. relieved is as relief.go has it.
+	robbed, wasRobbed, relieved atomic.Bool
+	machine                     machineWatch
 	// ceiling counts an ingest node's requests, and is otherwise nil.
 	ceiling *memory.Ceiling
 	// seenLogs belongs to askWitnesses, whose calls do not overlap.
@@ -156,6 +156,7 @@ func runOnce(ctx context.Context, stop context.CancelCauseFunc, cfg Config, logg
 		return err
 	}
 	n.stop = stop
+	takePlaceInFleet(n.self.Role, len(n.file.Machines()))
 	defer func() {
 		for i := len(n.closers) - 1; i >= 0; i-- {
 			n.closers[i]()

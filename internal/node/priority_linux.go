@@ -3,6 +3,7 @@ package node
 import (
 	"os"
 	"strconv"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -20,8 +21,25 @@ import (
 var niceness = map[cluster.Role]int{cluster.Query: 2, cluster.Ingest: 4, cluster.Retention: 4}
 
 // takePlace puts the process in that order. Call it once.
-func takePlace(role cluster.Role) {
-	if steps := niceness[role]; steps > 0 {
+func takePlace(role cluster.Role) { stepBack(niceness[role]) }
+
+// In a fleet of over fleetHosts, many hosts wait for each storage node. On full hosts a log node waited three times as
+// long for a core as it ran, often with its one lock held. So there the other roles step back by storageLead more.
+const fleetHosts, storageLead = 16, 6
+
+var fleetPlace sync.Once
+
+// takePlaceInFleet acts only on its first call.
+func takePlaceInFleet(role cluster.Role, hosts int) {
+	fleetPlace.Do(func() {
+		if hosts > fleetHosts && !role.Stores() {
+			stepBack(storageLead)
+		}
+	})
+}
+
+func stepBack(steps int) {
+	if steps > 0 {
 		nice := threadNiceness() + steps
 		eachThread(func(id int) { _ = unix.Setpriority(unix.PRIO_PROCESS, id, nice) }) // Nothing depends on it but speed.
 	}

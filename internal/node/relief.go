@@ -12,12 +12,12 @@ import (
 )
 
 // Moving a shard takes over a minute, since its views must be built. Gathering batches needs no state, so that is the
-// work which a full host gives up at once. It does so only while most of its peers have room, so load can't spread
+// work which a full host gives up at once. It does so only while its peers have room on average, so load can't spread
 // the relief, and it asks them at a fixed pace. See journal/relieving-a-full-host.md.
 
 const (
 	// A host is full from fullLoad on, and has room up to roomyLoad. Stolen time counts as load.
-	fullLoad, roomyLoad = 0.87, 0.75
+	fullLoad, roomyLoad = 0.87, 0.72
 	// Peers are asked no more often than askPeersEvery.
 	askPeersEvery = 5 * time.Second
 	// leastRelief is as long as other nodes keep away from a gatherer that has turned them down.
@@ -37,26 +37,11 @@ func (r *relief) judge(now time.Time, own operator.Machine, peers func() []opera
 	case mayEnd && own.Load <= roomyLoad:
 		r.relieved = false
 	case (mayBegin || mayEnd) && now.Sub(r.asked) >= askPeersEvery:
-		r.asked, r.relieved = now, mostHaveRoom(own, peers())
+		r.asked, r.relieved = now, meanLoad(own, peers()) <= roomyLoad
 		if mayBegin {
 			r.since = now
 		}
 	}
-}
-
-func mostHaveRoom(own operator.Machine, peers []operator.Condition) bool {
-	roomy := 0
-	for _, c := range peers {
-		if hasRoomBeside(own, c) {
-			roomy++
-		}
-	}
-	return 2*roomy > len(peers)
-}
-
-// hasRoomBeside is false of a peer under the same kernel, which differs only by when it has looked.
-func hasRoomBeside(own operator.Machine, peer operator.Condition) bool {
-	return peer.Ready && peer.Machine != nil && peer.Machine.Boot != own.Boot && peer.Machine.Load <= roomyLoad
 }
 
 // gathersNothing returns ingest.Config.Cordoned.
@@ -67,7 +52,7 @@ func (n *node) gathersNothing() func() bool {
 	var r relief
 	n.machine.watchers = append(n.machine.watchers, func(ctx context.Context, own operator.Machine) {
 		r.judge(time.Now(), own, func() []operator.Condition {
-			return n.askSome(ctx, func(m cluster.Member) bool { return m.Role == cluster.Ingest && m.Machine() != n.self.Machine() })
+			return n.askSome(ctx, averagedPeers, func(m cluster.Member) bool { return m.Role == cluster.Ingest && m.Machine() != n.self.Machine() })
 		})
 		if n.relieved.Swap(r.relieved) != r.relieved {
 			n.logger.Info("this node's verdict on whether its host is full has changed", "relieved", r.relieved, "load", own.Load)

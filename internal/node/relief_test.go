@@ -12,7 +12,7 @@ func TestAFullHostIsRelievedOnlyWhileOthersHaveRoom(t *testing.T) {
 	at := func(load float64, count int) []operator.Condition {
 		return slices.Repeat([]operator.Condition{{Ready: true, Machine: &operator.Machine{Boot: "other", Load: load}}}, count)
 	}
-	roomy, busy, unknown := append(at(0.6, 3), at(0.95, 2)...), append(at(0.6, 2), at(0.8, 3)...), make([]operator.Condition, 5)
+	roomy, busy, unknown := append(at(0.55, 3), at(0.95, 2)...), append(at(0.7, 3), at(0.9, 2)...), make([]operator.Condition, 5)
 	var r relief
 	now := time.Now()
 	for _, step := range []struct {

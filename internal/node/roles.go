@@ -190,7 +190,7 @@ func (n *node) assignDuty(role *query.Node) {
 	})
 	n.api.Detail = func() any {
 		detail := map[string]any{"members_version": version.Load()}
-		if role.HandingOver() || role.Warming() {
+		if (role.HandingOver() || role.Warming()) && !n.yielding() {
 			detail["unsafe"] = "its shards' views are being built on the node that is to serve them"
 		}
 		return detail

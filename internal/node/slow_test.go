@@ -67,7 +67,7 @@ func TestAHostWhoseProcessorsAreStolenYieldsToPeersWithRoom(t *testing.T) {
 	peers := func(boot string, load, stolen float64) []operator.Condition {
 		return slices.Repeat([]operator.Condition{{Ready: true, Machine: &operator.Machine{Boot: boot, Load: load, Stolen: stolen}}}, comparedPeers)
 	}
-	well := peers("other", 0.6, 0.1)
+	well := peers("other", 0.5, 0.1)
 	var s slowness
 	now := time.Now()
 	for _, step := range []struct {
@@ -78,19 +78,20 @@ func TestAHostWhoseProcessorsAreStolenYieldsToPeersWithRoom(t *testing.T) {
 		slow, robbed    bool
 	}{
 		{"a little is stolen", 5, 0, 0.4, well, false, false},
-		{"much is stolen from all", 5, 0, 0.6, peers("other", 0.6, 0.4), false, false},
+		{"much is stolen from all", 5, 0, 0.6, peers("other", 0.5, 0.4), false, false},
 		{"the others are full", 5, 0, 0.6, peers("other", 0.9, 0), false, false},
-		{"the others are under its kernel", 5, 0, 0.6, peers("own", 0.6, 0), false, false},
+		{"the others are under its kernel", 5, 0, 0.6, peers("own", 0.5, 0), false, false},
 		{"the others are of an earlier build", 5, 0, 0.6, []operator.Condition{{Ready: true}}, false, false},
+		{"the others have little room", 5, 0, 0.6, peers("other", 0.7, 0), false, false},
 		{"much is stolen from it alone", 1, 0, 0.6, well, true, true},
-		{"somewhat less is", 60, 0, 0.35, well, true, true},
+		{"somewhat less is", 60, 0, 0.35, peers("other", 0.7, 0), true, true},
 		{"none is, briefly", 9, 0, 0, well, true, true},
 		{"none is for its probation", 1, 0, 0, well, false, false},
 		{"it relapses", 1, 0, 0.6, well, true, true},
 		{"it stalls too", 1, 0.8, 0.6, well, true, false},
 		{"it has got well", 20, 0, 0, well, false, false},
 		{"it relapses again", 1, 0, 0.6, well, true, true},
-		{"the others fill up", aloneAfter, 0, 0.6, peers("other", 0.9, 0), false, false},
+		{"the others fill up", 4, 0, 0.6, peers("other", 0.9, 0), false, false},
 	} {
 		for range step.seconds {
 			now = now.Add(time.Second)
