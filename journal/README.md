@@ -201,6 +201,7 @@ These are one story, oldest first.
 | [The benchmark](benchmark.md) | Events are a pure function of a seed, so the oracle keeps none. | Stands. |
 | [The checker](checker.md) | Record what clients see under faults, and judge it against the contract. | Stands. |
 | [Tests that fail by chance](tests-that-fail-by-chance.md) | Repeat tests under load, and mend the cause. Never retry a test. | Stands. |
+| [Room in CI](room-in-ci.md) | Measure how near each test comes to its deadline, and mend the product behind the nearest. | Stands. |
 | [Half-alive nodes](half-alive-nodes.md) | A health check takes the path of the work, and a node that can't work yields to a peer that can. | Stands. |
 
 ## Past runs

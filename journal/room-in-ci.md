@@ -1,0 +1,38 @@
+# Room in CI
+
+**The problem.** CI refused two rounds of work, each time for one test that met a deadline under the race detector on crowded cores. Its machine is 1.3 to 2 times slower than the one that the work is done on. A pass there says nothing of how near the next test is to failing, and the lanes may not be made roomier.
+
+## Measuring the margins
+
+A build with temporary logging noted each query, call and wait of the harness that took over an eighth of its limit. The lane `race-cluster` ran with it on nine cores, and the slow test of `race-starved` on its one. Other work shared those cores at a low priority. Each figure is from one run.
+
+| Test | Slowest | Limit | Mend | After |
+| --- | --- | --- | --- | --- |
+| `TestAnswersGoByOneRecentDefinitionWhileNodesFail`, starved | 23 s | 30 s | A block of one value, below | 4.3 s, and 155 s for the test where it was 660 |
+| `TestDefinitions/memory` | Refused in CI | 120 s | [CI16](bugs/ci16-passes-over-arithmetic.md) | 13 s |
+| `check hosts` | A hang | | [HLF5](bugs/hlf5-clients-waited-behind-a-hung-disk.md) | |
+| `TestHostileClients` | 26 s | 120 s | A huge statement is refused by its first 8 KiB if those are already too deep | Under 4 s |
+| `TestSplitAnswers/autoscaling`, a wait | 43 s | 120 s | None | |
+| `TestNoWrongZeros`, a delete's pattern over long values | 22 s | 120 s | None | |
+| `TestASmallNodeSavesALargeBulkRequestOnce` | 20 s | 120 s | None | |
+
+The first row had passed in CI, and would have been the next to fail. Its queries take `min`, `max` and a weighted count of `n * version`, where every event has `n = 1`, and the formula made seven passes over the rows. A sum, minimum or maximum now takes one value for a chunk whose fields are constant in the block. That also serves a dataset whose weight is the same throughout a block, or absent. It gains nothing where the values vary.
+
+`check hosts` now prints its own margins. Its slowest calls wait 2 s by design: a longer retention took 2.0 to 2.4 s of the client's 4, and a tenant's drop up to 3.2 s of 10. Alerts had over 3.7 s of their 6 to spare. On five cores, where the lane has 16, a join saturated the processors and reads timed out.
+
+## Where nodes under the race detector spend their time
+
+An idle cluster of 11 nodes with `--hurry` used 0.6 of a core, and the lane runs up to 27 clusters on nine.
+
+| Cost | Share | Mend |
+| --- | --- | --- |
+| The scrub looked through a set of all 4,096 groups for each group | 15% when idle, 3.4% of test/contract | It skips empty groups |
+| A copy of 4,096 tallies for each comparison | About 1% when idle | The copy is shared until they change |
+| Reading the flags of every command at each start | 5.7% of test/contract's first 150 s | Only the named command's are read: 0.6% of the lane. A plain `shardlog version` takes 32 ms for 40 |
+| Reading each thread's waits from `/proc` | 0.8% of the lane, 3% when starved | Three system calls for each thread |
+| The runtime's monitor thread and scheduler | 35% when idle, 11% of the lane | None: [timer slack was tried](write-path-cost.md) |
+| Packages' initialization | 2% of the lane | None |
+
+The rest is flat. No other part of the product has over 6% of the lane, and TLS, compression and summaries are not among its 60 largest costs.
+
+**A wrong guess.** I expected failed passes and tries by value to be the waste in `TestDefinitions/memory`. There were two, and both failed at once.
