@@ -32,7 +32,7 @@ type summaryStage struct {
 	texts []string
 }
 
-func newSummaryStage(t *testing.T, seed uint64, oddity int) *summaryStage {
+func newSummaryStage(t *testing.T, seed uint64, oddity int, changes ...func(*Config)) *summaryStage {
 	s := new(summaryStage)
 	s.lost.Store(&map[string]bool{})
 	s.stage = newStage(t, seed, func(cfg *Config) {
@@ -42,6 +42,9 @@ func newSummaryStage(t *testing.T, seed uint64, oddity int) *summaryStage {
 			}
 			return nil
 		}}
+		for _, change := range changes {
+			change(cfg)
+		}
 	})
 	s.widen = func(e event, fields map[string]any) {
 		maps.Copy(fields, summarytest.Event(rand.New(rand.NewPCG(uint64(e.time), uint64(e.v))), e.time, oddity).Fields)

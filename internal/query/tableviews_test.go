@@ -1,9 +1,11 @@
 package query
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -34,8 +36,8 @@ func (s *summaryStage) untilTablesServe(text string) {
 }
 
 // busyStage has table views of half a minute of events, which summaries have too.
-func busyStage(t *testing.T, seed uint64, oddity int, change dataset.Change) *summaryStage {
-	s := newSummaryStage(t, seed, oddity)
+func busyStage(t *testing.T, seed uint64, oddity int, change dataset.Change, changes ...func(*Config)) *summaryStage {
+	s := newSummaryStage(t, seed, oddity, changes...)
 	change.Derived = summarytest.Derived
 	_, err := dataset.New(s.writer).Configure(t.Context(), s.id, change)
 	s.must(err)
@@ -119,6 +121,32 @@ func TestATableViewKeepsDeletedRowsBesideItsClasses(t *testing.T) {
 	s.correct(s.layout.Home(s.id))
 	s.nodes[0].views.DropAll()
 	s.untilTablesServe(sums)
+}
+
+func TestATableViewIsDroppedOnceAQueryOfItPanics(t *testing.T) {
+	t.Parallel()
+	var panics atomic.Bool
+	s := busyStage(t, 1, 0, dataset.Change{}, func(cfg *Config) {
+		cfg.Blobs = hookedStore{cfg.Blobs, func(context.Context, string) error {
+			if panics.CompareAndSwap(true, false) {
+				panic("a bug")
+			}
+			return nil
+		}}
+	})
+	const recent = "SELECT status, sum(bytes) FROM d WHERE time > now() - interval '10 minutes' GROUP BY 1"
+	s.untilTablesServe(recent)
+	// No view reaches back so far, so the query reads these itself.
+	s.send(events(1000, s.clock.Load()-3*3600*second))
+	s.settle(s.layout.Home(s.id))
+	s.untilTablesServe(recent)
+	s.eventually("a query panics", func() bool {
+		panics.Store(true)
+		_, err := s.try(Request{SQL: "SELECT service, max(v) FROM d GROUP BY 1"})
+		return err != nil
+	})
+	s.eventually("the view is dropped", func() bool { return s.count(tally.Failed) > 0 })
+	s.ask("SELECT service, max(v) FROM d WHERE %s GROUP BY 1")
 }
 
 func TestTheAuditAgreesWithTableViews(t *testing.T) {

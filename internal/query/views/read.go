@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/admit/guard"
 	"github.com/lanternwatch/shardlog/internal/admit/sched"
 	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
@@ -30,11 +31,43 @@ func (m *Manager) Scan(ctx context.Context, job *scan.Job, snapshots []scan.Snap
 	if bands := job.Plan.Bands(); bands != nil {
 		return m.scanBands(ctx, job, bands, snapshots)
 	}
-	// All groups are observed before any is read, so that their builds run side by side.
+	var result scan.Result
+	var queries []query
+	summaries := m.newCoverer(ctx, job, snapshots)
+	err := guard.Run(func() (err error) {
+		// All groups are observed before any is read, so that their builds run side by side.
+		queries = m.observe(job, snapshots, summaries)
+		result, err = m.scanGroups(ctx, job, snapshots, queries, summaries)
+		return err
+	})
+	if _, panicked := errors.AsType[*guard.Panic](err); panicked {
+		for set, use := range summaries.tried {
+			m.banLater(set, use.view)
+		}
+		for _, q := range queries {
+			m.banLater(q.set, q.view)
+		}
+	}
+	return result, err
+}
+
+// banLater drops a view that a query had to do with when it panicked. The fault may lie in its panes, and would then end every query that reads them.
+func (m *Manager) banLater(set *viewSet, v *view) {
+	if v == nil {
+		return
+	}
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	m.spawn(func(context.Context) {
+		set.mu.Lock()
+		defer set.mu.Unlock()
+		set.ban(v, tally.Failed)
+	})
+}
+
+func (m *Manager) scanGroups(ctx context.Context, job *scan.Job, snapshots []scan.Snapshot, queries []query, summaries *coverer) (scan.Result, error) {
 	var total scan.Result
 	var unserved []scan.Snapshot
-	summaries := m.newCoverer(ctx, job, snapshots)
-	queries := m.observe(job, snapshots, summaries)
 	m.wish(job, snapshots, slices.ContainsFunc(queries, func(q query) bool { return q.repeated }))
 	keepsResults := false
 	for i := range queries {

@@ -27,12 +27,17 @@ type coverer struct {
 	// tables returns nil unless table views serve the job. coverage is then theirs.
 	tables   func() *tableCover
 	coverage func() policy.Coverage
+	// tried has the table views that have been looked into.
+	tried map[*viewSet]tableUse
 }
 
 func (m *Manager) newCoverer(ctx context.Context, job *scan.Job, snapshots []scan.Snapshot) *coverer {
 	c := &coverer{cover: sync.OnceValue(func() *scan.Cover { return m.cfg.Scanner.Cover(ctx, job, snapshots) })}
 	need := sync.OnceValues(func() (*summary.Need, error) { return summary.NeedOf(job.Plan) })
-	c.tables = sync.OnceValue(func() *tableCover { return m.coverByTables(ctx, job, snapshots, need) })
+	c.tables = sync.OnceValue(func() *tableCover {
+		c.tried = map[*viewSet]tableUse{}
+		return m.coverByTables(ctx, job, snapshots, need, c.tried)
+	})
 	c.coverage = sync.OnceValue(func() policy.Coverage {
 		if tables := c.tables(); tables != nil {
 			return tables.Coverage

@@ -115,9 +115,10 @@ func (m *Manager) KeepsTableFor(id shard.DatasetID, snapshots []scan.Snapshot, n
 	return len(groups) > 0
 }
 
-// coverByTables returns nil unless table views serve the job in all of its groups that have any block.
-func (m *Manager) coverByTables(ctx context.Context, job *scan.Job, snapshots []scan.Snapshot, need func() (*summary.Need, error)) *tableCover {
-	c := &tableCover{uses: map[*viewSet]tableUse{}}
+// coverByTables returns nil unless table views serve the job in all of its groups that have any block. It fills uses as it goes.
+func (m *Manager) coverByTables(ctx context.Context, job *scan.Job, snapshots []scan.Snapshot, need func() (*summary.Need, error),
+	uses map[*viewSet]tableUse) *tableCover {
+	c := &tableCover{uses: uses}
 	var left []scan.Part
 	var anchors []logtypes.Shard
 	for i := range snapshots {
@@ -135,8 +136,9 @@ func (m *Manager) coverByTables(ctx context.Context, job *scan.Job, snapshots []
 		if current == nil {
 			return nil
 		}
+		uses[set] = use
 		events, parts := current.TableCover(state.Request{View: use.view.id, Plan: job.Plan, Measures: use.match, Share: set.share})
-		c.uses[set], c.Summarized, left, anchors = use, c.Summarized+events, append(left, parts...), append(anchors, anchor)
+		c.Summarized, left, anchors = c.Summarized+events, append(left, parts...), append(anchors, anchor)
 	}
 	if c.Summarized == 0 {
 		return nil
