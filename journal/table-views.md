@@ -59,15 +59,21 @@ Half of `whale` with five dense minutes and one copy, on a machine that others k
 | Before | 300,000/s, 4 cores, 32 shards | 0.2 to 1.7 s | | | |
 | Table views | 350,000/s, 5 cores, 64 shards, 60 s of warm-up | 20 to 120 ms | 72% of 29 | 1.8 s | 670 ms |
 | And the new learning | The same with 90 s, on a far busier machine | | 11% of 44 | 2.3 s | 86 ms |
+| And kept results, early catch-up, shared scans and instalments | The same. The disk twice stalled ingest for 30 s | 420 ms at the median, of which the leaves took about 80 | 5% of 60 | 1.3 s | 112 ms |
 
-Query nodes took 2.5 to 2.7 µs an event. Table views are about 350 ns of that, and slices 10 to 16%.
+Query nodes took 2.5 to 2.7 µs an event, and 3.4 in the last run, which saved a quarter fewer. Table views are about 350 ns of that, and slices 10 to 16%.
 
 **The bars are missed.** What still waits:
 
-- **The cold start.** Table views that no stored table feeds are built from rows, which took 27 of its 148 CPU-seconds. Queries were refused for about 45 s.
-- **Bursts.** The load's new dashboards all refresh at one instant, about 107 panels at 8 to 9 ms of CPU on each node. Of that, 42% was the newest rows and late rows that were still owed, 22% blocks and 22% tables. So table views now take in late rows early, and a repeating panel's result is kept beside each stored table.
+- **The cold start.** Table views that no stored table feeds are built from rows, which took 27 of its 148 CPU-seconds. Queries were refused for 45 to 70 s.
+- **Bursts.** The load's new dashboards all refresh at one instant, about 107 panels at 8 to 9 ms of CPU on each node. Of that, 42% was the newest rows and late rows that were still owed, 22% blocks and 22% tables. So table views now take in late rows early, and a repeating panel's result is kept beside each stored table. Neither was timed by itself.
+- **A first showing waits in that burst twice,** it seems. In the last run 95 of 100 served reads took a leaf under 250 ms, but half began only when the burst had drained. A request for instalments first has a round that sizes it. Answering in that round, where nothing must be scanned, is the next thing to try.
 - **Panels that no table serves,** 1 to 4 s.
 - **The second or two after a delete.**
+
+`bench/variables`, on four cores, showed 61, 66, 87 and 83% of its panels within 250 ms in its four rounds. It has no table views.
+
+**A fault that was found.** A planted bug in the tabulator made a merge lose all of a sparse table's classes. The view kept a fragment without a table, and each query that read it panicked from then on. A merge that loses events now fails, and any query that panics has its views dropped.
 
 ## Left
 
