@@ -8,7 +8,7 @@
 | --- | --- |
 | A lease | It needs clocks, and a paused sequencer would answer from the past. |
 | One round for all of a node's logs | Rounds already share frames. It saves bytes, but neither a message nor a round trip. |
-| Answer outside the node's lock | A query needs the new records too, and pages are built under the lock. On twelve real hosts, 0.6 goroutines in all nine log nodes were at the lock or inside it, so the lock was not the wait there. Calls to witnesses do pass the turnstile. |
+| Answer outside the node's lock | A query needs the new records too, and pages are built under the lock. On twelve real hosts, 0.6 goroutines in all nine log nodes were at the lock or inside it, so the lock was not the wait there. On 64 full hosts it was, because its holder waited for a core. Calls to witnesses do pass the turnstile. |
 | **The client asks the followers itself** | Chosen. One round trip, the same four messages, and none between log nodes. |
 
 ## Why it is safe
@@ -18,6 +18,8 @@ The read index needs a majority of the voters that, each at some moment after th
 What a round between the nodes also does is compare incarnations, so that a frozen process which has been replaced counts for nothing. So sequencer and witness each hash the epoch, the sequencer and every voter's incarnation, and the client compares the hashes. If they are equal, an exchange between the two would have taught neither anything.
 
 The sequencer claims only in the usual state. With a pledge, outside the voters or before its seal, it runs a round as before. So does a client whose witnesses disagree or are silent, and that round is also what tells a deposed sequencer so.
+
+Two more cases go by rounds, since witnesses made an overload worse: a client with over 32 calls waiting at the sequencer, and one whose witnesses were silent within the last second. On 64 full hosts 17% of reads had asked a second witness, and 6 to 15% then needed a round as well.
 
 The control log keeps its rounds. Its whole crowd shares each, and a witness would take a second connection from every process.
 

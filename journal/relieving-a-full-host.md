@@ -11,4 +11,25 @@
 | **Give up the work that has no state** | Chosen. Gathering small batches is over half of an ingest node's work, and any node does it as well. A full host had 0.7 to 1.0 of its 3.3 real cores in ingest. |
 | Pass large batches on too | Not built. It would free the rest of ingest, but is a new way for a batch to get 503. |
 
-The node only says no, as a cordoned gatherer already does, so no batch takes a new path. It can't spread: a node is relieved only while most of five peers have a quarter of their time idle, a relieved node shows no room, and each asks at most every 5 s.
+The node only says no, as a cordoned gatherer already does, so no batch takes a new path. Its gain was not measured by itself. On twelve hosts it began on just the three that had a third or more stolen.
+
+## Hosts that are robbed, but not full
+
+At half the load the tail stayed, on hosts that were a fifth idle. A hypervisor makes a core wait each time that it wakes, and a query wakes a dozen threads in turn. These are queries by the share of its wanted time that their host lost, in periods of 10 s of [run Q and the spoilt one before it](runs/faults-on-real-machines.md):
+
+| Stolen | Under 40% | 40 to 50% | 50 to 60% | Over 60% |
+| --- | --: | --: | --: | --: |
+| Queries | 47,143 | 4,882 | 3,759 | 5,503 |
+| Over 100 ms | 0.7% | 4% | 9% | 33% |
+
+A node measured stalls of 25 ms or more, and saw none. So stolen time now counts too, from 45%. Such a query node first has its standbys warm, which took 0.2 to 13 s. In run W, 8 of the 12 hosts did that at some time in three minutes, and alerts' p99 was 28 to 91 ms in 17 periods of 19, against 124 to 830 in Q.
+
+## What went wrong at full size
+
+At first a node went by a vote among five peers, which it took again each second. On 64 hosts that were 80% busy, one of those votes soon found room by chance. A sixth of the hosts gave up their work, the rest filled, and [the cluster collapsed](runs/where-the-time-goes.md). A robbed host still does half a host's work, and its views must be built again.
+
+Now the mean load of twelve peers decides, and one that has given up work counts as full. That mean must be under 72% for gathering and under 60% for a robbed host, which takes its work back above 75%. So in a busy fleet neither helps, and a robbed host keeps its slow queries.
+
+`status` also never succeeded on those 64 hosts, since four of them were robbed even when idle. It now only warns of that.
+
+Log nodes on the full hosts waited three times as long for a core as they ran, and 19 goroutines queued at each one's lock. In a fleet of over 16 hosts the other roles now lower their priority by six more steps. Having log nodes raise theirs instead needs `RLIMIT_NICE`, which those machines did not allow, so that was not tried.

@@ -108,3 +108,23 @@ Loki's JSON was left out of those runs.
 
 - Sampling by process put Go's monitor thread at 15 to 20% of blob and log nodes, and I nearly built asynchronous disk calls for it. The sampler's own timer costs a virtual machine much at each switch. Sampled by core, on quieter ones, it is 7%.
 - I took blob nodes' memory for waste. Most of it was blocks that were really waiting for their merge.
+
+## Another look, which changed nothing
+
+**The aim** was 1.0, 0.3 and 0.15 µs an event for ingest, blob and log nodes. **It is missed.** 76604a7c took 1.47, 0.46 and 0.36 at 400,000 events/s on three cores of a crowded machine, in one run, sampled by core with the kernel.
+
+| Role | Of which |
+| --- | --- |
+| Ingest | Parsing 31%, zstd 21%, encoding 10%, BLAKE3 7%, HTTP and its sockets 13%, sending blocks 4%, the scheduler 2% |
+| Blob | Puts 29%, of which two thirds is the kernel. Receiving 19%, sending 14%, reads 7%. The runtime's monitor 10%, and its scheduler 7% |
+| Log | Sockets 28%, the scheduler 13%, the disk 11%, applying records 11%, the monitor 9% |
+
+The whole ingest role, alone in a loop with no network (`BenchmarkIngest`), takes 0.81 µs in batches of 5,000, 0.89 in batches of 1,000 and 1.73 in batches of 130. So 1.0 would leave next to nothing for HTTP and for sending three copies. These were weighed, and not built:
+
+| | It could gain, µs | Why not |
+| --- | --: | --- |
+| A hash that is not cryptographic, or one of the compressed body | 0.08 | The first lets a sender make two contents one. The second refuses a retry that was compressed again. |
+| Full blocks' records wait for the tick | 0.07 | Senders that wait for each receipt would be held up. |
+| Disk calls that never block a thread, so that the monitor sleeps | 0.05 | It is a second way to write files. |
+| No frame checksum on objects, which have their own | 0.03 | It is a new frame format. |
+| Decompress, hash and parse in pieces that stay in the cache | 0.02 | Only batches of thousands of events gain. |
