@@ -16,4 +16,6 @@ Only the last was built.
 - **Upgrades.** The requests have a method of their own. A node of the last release lacks it, and the answer then comes whole.
 - **A crowd gets none.** Hundreds of scans would cost far more than [their shared build](shared-scans.md), and a build's first panes are not of the final snapshot.
 
+In one run of `bench/weeks --scale 0.5 --duration 40s --warmup 10s --period 20s`, on four cores with 63 million rows, 154 first showings had their newest buckets at a p99 of 330 ms, and were whole at 1.52 s. The goal for the former is 1 s. With those just after a kill of all query nodes it was **1.76 s**, and in the cold starts of [the crowd's runs](shared-scans.md#what-each-gains), **4 to 15 s**.
+
 `test/check --also crowds` judges each instalment as the answer for its range. It caught both planted bugs: a missing first second, and a snapshot for each instalment.

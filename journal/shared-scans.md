@@ -17,7 +17,7 @@ Only aggregates of plain fields that can neither warn nor fail are shared. Any o
 
 ## Cheap panels first
 
-One pass for all views costs least, but then a count waits as long as a top ten of users. So where the dear ones would be felt, views are built in three classes: cheap, those that keep values, and those of many groups. A query whose view is passed over expects a wait six times as long, so that it is refused early. Rules' views have their own builder, as before.
+One pass for all views costs least, but then a count waits as long as a top ten of users. So where the dear ones would be felt, views are built in three classes: cheap, those that keep values, and those of many groups. In a crowd, a query whose view is passed over expects a wait six times as long, so that it is refused early. At first that held outside crowds too, and I suspect it of the ordinary panels that were refused in three cold starts of four. Rules' views have their own builder, as before.
 
 The limit of 48 panels under construction now counts a family's further panels as a sixteenth each. A panel that is refused for want of a place still gets its view, so that it joins the pass.
 
@@ -50,6 +50,9 @@ Each is one run, and the goal is 90%. The last is what quiet cores should give. 
 All of the crowd's views take about 70 CPU-seconds, of which the dear classes take two thirds. People arrive over ten seconds, so the cheap class takes one and a half passes.
 
 `scoped-crowd` had 73% of its panels within 1 s before, and 96% after, with that meter. Views of tables came in between, and the gain is probably theirs.
+
+`incident` gained nothing: **6%** of its panels came in time, and 3,139 of 23,037 batches were refused or not sent. No rule went `unknown`, and it was back in 1 s. Its surge takes the idle time that the builds need, and has the crowd's views dropped.
+`ramp:4` in the same run answered everything up to 950,000 events/s, with alerts' p99 under 50 ms and panels' under 120 in each ten seconds. The benchmark still judged a limit **missed from 375,000 events/s**, which I did not trace.
 
 ## After a kill of all query nodes
 

@@ -268,7 +268,7 @@ func (w *waiter) progress(ctx context.Context, mt *maintainer, now time.Time) po
 	}
 	p.Turn = w.view.Turn(now)
 	b := &mt.builders[laneOf(p.Turn)]
-	p.Rate, p.PassedOver = b.rate, w.view.Cold && w.view.passedOver
+	p.Rate, p.PassedOver = b.rate, w.view.Cold && w.view.passedOver && w.set.capacity.PacesBuilds(now)
 	if b.step != nil {
 		p.Rate.Rows += b.step.rowsRead.Load()
 	}

@@ -67,7 +67,7 @@ type Progress struct {
 	Queued bool
 	Turn   Turn
 	Rate   BuildRate
-	// PassedOver says that cheaper views are built first, and so set the Rate.
+	// PassedOver says that a crowd's cheaper views are built first, and so set the Rate.
 	PassedOver bool
 	// AdvanceAge is that of the advance under way, or zero. NeedsAdvance says that the view can't be built before it ends.
 	AdvanceAge   time.Duration
