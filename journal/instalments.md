@@ -16,6 +16,15 @@ Only the last was built.
 - **Upgrades.** The requests have a method of their own. A node of the last release lacks it, and the answer then comes whole.
 - **A crowd gets none.** Hundreds of scans would cost far more than [their shared build](shared-scans.md), and a build's first panes are not of the final snapshot.
 
-In one run of `bench/weeks --scale 0.5 --duration 40s --warmup 10s --period 20s`, on four cores with 63 million rows, 154 first showings had their newest buckets at a p99 of 330 ms, and were whole at 1.52 s. The goal for the former is 1 s. With those just after a kill of all query nodes it was **1.76 s**, and in the cold starts of [the crowd's runs](shared-scans.md#what-each-gains), **4 to 15 s**.
+One run each of `bench/weeks --scale 0.5 --duration 40s --warmup 10s --period 20s`, with one seed, on four cores of a busy machine, over 63 million rows:
+
+| 154 first showings | Before (bcee98ef) | With instalments and shared scans (5157815d) |
+| --- | --: | --: |
+| Newest buckets, p99. The goal is 1 s | 1.02 s | 0.33 s |
+| Whole, p99 | 1.02 s | **1.52 s** |
+| Whole within 250 ms | 92% | **81%** |
+| Newest buckets, p99, with the 62 around a kill of all query nodes | 29 s | **1.76 s** |
+
+The round that sizes the scan is the likely cause of the third row. In the cold starts of [the crowd's runs](shared-scans.md#what-each-gains), newest buckets took **4 to 15 s** at p99.
 
 `test/check --also crowds` judges each instalment as the answer for its range. It caught both planted bugs: a missing first second, and a snapshot for each instalment.
