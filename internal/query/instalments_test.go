@@ -1,6 +1,7 @@
 package query
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/admit"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/query/scan"
@@ -106,6 +108,31 @@ func TestOnlyALongScanComesInInstalments(t *testing.T) {
 		s.eventually("the panel gets a view by itself", func() bool { return s.nodes[0].views.Active() > before })
 		if n := s.countInstalments(Request{SQL: panel}); n > 0 {
 			t.Errorf("with a view, %s had %d instalments", panel, n)
+		}
+	}
+}
+
+func TestSizingWaitsForNoProcessor(t *testing.T) {
+	t.Parallel()
+	s := newLongStage(t, 2, 0)
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	for _, n := range s.nodes {
+		job := n.cpu.Begin(admit.Tenant(tenant.ID), admit.Repeating)
+		defer job.End()
+		soon, cancel := context.WithTimeout(ctx, time.Second)
+		defer cancel()
+		for range n.cpu.Slots() {
+			slot := job.Slot()
+			_ = slot.Acquire(soon) // A node that waits for cores opens fewer.
+			defer slot.Release()
+		}
+	}
+	for _, n := range s.nodes {
+		sizing := new(instalments)
+		_, starts, err := sizing.size(ctx, n, tenant, Request{SQL: bucketCounts, instalments: sizing}, time.Minute)
+		if err != nil || len(starts) == 0 {
+			t.Errorf("it found %d instalments: %v", len(starts), err)
 		}
 	}
 }

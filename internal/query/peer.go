@@ -186,6 +186,13 @@ func (e *execution) replyTo(ctx context.Context, req *leaf.Request) ([]byte, err
 	if err != nil {
 		return nil, err
 	}
+	var slabs []byte
+	if req.Instalment.Stage != leaf.NoInstalments {
+		slabs = scan.AppendSlabs(nil, reply.Slabs)
+	}
+	if req.Instalment.Stage == leaf.Sizing { // It has no result to encode, and a new query's turn comes only after all that repeat.
+		return reply.Append(slabs, e.plan, req.Ask)
+	}
 	slot := e.cpu.Slot()
 	if err := slot.Acquire(ctx); err != nil {
 		return nil, err
@@ -202,10 +209,6 @@ func (e *execution) replyTo(ctx context.Context, req *leaf.Request) ([]byte, err
 	}
 	if reply.Partial != nil {
 		reply.Partial.Spread = func(n int, work func(int)) { e.cpu.Spread(ctx, n, work) }
-	}
-	var slabs []byte
-	if req.Instalment.Stage != leaf.NoInstalments {
-		slabs = scan.AppendSlabs(nil, reply.Slabs)
 	}
 	encoded, err := reply.Append(slabs, e.plan, req.Ask)
 	if reply.Partial != nil {
