@@ -31,13 +31,35 @@ No function has over 2%. A row is decoded once and copied once on its way into t
 
 **The limit.** Decoding, numbering and one cube are about 150 ns. With every saving below that was not built, I estimate 0.8 µs at this size. Going lower needs fewer and cheaper requests, and no change to views gives that.
 
-**Other loads,** after all of the changes but that for long strings, and with no run of the old build beside them:
+**Other loads,** after all of the changes but that for long strings, and with those of table views:
 
 | | µs an event | |
 | --- | --: | --- |
 | `steady` at 500,000 events/s on five cores | 2.08 | Every limit held. Backfills lasted into the measured minute, and were 316 ns of it |
-| `varied` at 200,000 on three | 3.09 | Panels' p99 **missed**, at 270 ms, and the cold start refused up to a tenth of the queries for a minute. Intake was 500 ns, over half of it for free text, and slices 306 |
+| `varied` at 200,000 on three | 3.09 | Panels' p99 **missed**, at 270 ms, and the cold start refused up to a tenth of the queries for a minute. Intake was 500 ns, over half of it for free text, and slices 306. At 76604a7c the same run was still in its cold start: 7.33, with five limits missed |
 | 1,000 rules a tenant, at 100,000 on three | 5.36 | Every limit held. The cold start refused 5% for ten seconds. Requests and the scheduler were two fifths, folding a seventh |
+
+## By what it is paid for
+
+This is the measured minute of that run at 500,000 events/s, with 39 tenants. Counts are both query nodes' metrics.
+
+| Paid for each | A second | Each costs | ns an event | |
+| --- | --: | --: | --: | --- |
+| Row that is backfilled | | 138 ns | 316 | The cold start's tail. It is over once a window has passed |
+| Pane that is folded | 297 | 0.5 ms | 287 | Table views are about 110 of this and the rollups |
+| Query, apart from its rows | 91 | 1.5 ms | 274 | HTTP, planning, merging panes, finishing and the reply |
+| Row that a query scans | 40 million | 2.5 ns | 199 | 80 for each event: both ends of each window, and first showings |
+| Row that is taken in | 500,000 | 194 ns | 194 | Decoding, numbering and copying |
+| Wake-up | | | 159 | Go's scheduler |
+| Collection | 0.22 | 350 ms | 155 | 760 bytes are allocated for an event, and no caller has over 14% |
+| Fetch of a block, and record of a log | 464 and 547 | 70 µs | 145 | With RPC |
+| Slice | 3.6 | 13 ms | 89 | |
+| Advance, apart from its rows | 25 | 1.7 ms | 85 | |
+| Rollup or repair | 70 | 0.5 ms | 76 | |
+| Description of a dataset | 20 | 0.6 ms | 26 | |
+| The rest | | | 49 | |
+
+Only intake, backfills and part of folding follow the events alone. The rest follows tenants, rules and blocks: a tenant here has only 13,000 events a second, and 2.3 queries.
 
 ## What gained
 
@@ -55,6 +77,7 @@ No function has over 2%. A row is decoded once and copied once on its way into t
 | Tried | Why it went |
 | --- | --- |
 | No backfill at all | It saves 1,200 ns an event for half a minute, and then costs 170 to 290 for four minutes. Alerts' p99 was 29.5 ms for 18 |
+| Allowing 60% of garbage, for 25%, while the heap is under half of the budget | Two runs side by side at 300,000 events/s: 2.71 µs with it and 2.86 without, but the profiles give 2.99 and 2.97. The cold start leaves the goal that high anyway, page faults took back about half of what it saved there, and the peak was 13.3 GB for 10.8. Both runs **missed** four limits, the one for acks too, on a crowded machine. A node that has run for an hour might gain 3% |
 | Prefetch hints in the dictionary | Fine in the benchmark, but 67 ns an event on a node, where plain loads take 19 to 25. Probably a hint that misses the TLB is dropped |
 | Huge pages for the dictionary, and pipelining its lookups | No gain |
 
