@@ -188,3 +188,7 @@ The seeds of A to E were 8001, 8002, 8003, 8002 and 8004. The table has the othe
 - Twice the generators' start time passed before their history was in, which cost four minutes. I had allowed for the start of nine log nodes. Wait for `status` to succeed, and only then choose the time.
 - I first reported A as a collapse that would last. Its later samples show that it was ending.
 - I expected the stolen time to set B's tail, as [earlier runs](../real-machines.md) had guessed. But the quietest hosts had nearly as many slow queries as the typical one, which led to the stall.
+
+## The next questions
+
+Does the same size hold its limits with [witnesses](../reads-with-witnesses.md), [relief](../relieving-a-full-host.md) and cheaper views, and if not, what rate does? And does one tenant of several million events a second keep its alerts within 100 ms, and open a new dashboard in time? That needs about a hundred cores, which one machine lacks.
