@@ -26,7 +26,7 @@ So that the first is rare, only blocks that will not be merged again are listed.
 
 ## Deletes
 
-Rewriting every summary for each delete costs more than making them. So the deleted rows are saved beside each, as a plain block, and readers subtract them. For an announced delete that is done ahead, and the delete's own record puts it in force.
+Rewriting every summary for each delete costs more than making them. So the deleted rows are saved beside each, as a plain block, and readers subtract them. For an announced delete that is done ahead, and the delete's own record puts it in force. [At first the delete did not wait for that](deletes-beside-summaries.md).
 
 **Each removal has a blob of its own.** Deletion vectors share blobs, and I began with that. But a vector has only row numbers, and a removal has values. A shared blob would keep one summary's erased rows on the disks for as long as another summary lived.
 
@@ -49,6 +49,8 @@ The second row also has pieces three times as large. A fold costs as much as mer
 **The thresholds first went by one shard's rows, and served nothing in `whale`.** Its history is filled in so fast that the dataset grows to 64 partitions, each with 2.5M rows. A query waits for all of them, so the thresholds are now divided by the dataset's width.
 
 ## What making them costs
+
+[A later page](compactors-with-summaries.md) has these costs in a cluster, and what has cut them since.
 
 `go run ./bench/summaries`, in ns a row, on an AMD EPYC whose other cores were all busy. Each row is one run, and runs of one build differed by up to a third.
 

@@ -2,6 +2,8 @@
 
 **Problem.** Each lone delete searches all history. Over 14 days an event is searched 2,016 times, which costs more than everything else that is done to it. [A trial](deletion-vectors.md) had shown that parting rows by a hash of the user would mend that.
 
+[A later page](deletes-beside-summaries.md#regrouping-from-the-first-delete) has it begin sooner, and make up to 256 buckets.
+
 ## What was built
 
 - **One compaction record** replaces some of an hour's blocks by 4 to 64 buckets. So deletes and retention that race with it need nothing new.

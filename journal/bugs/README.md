@@ -11,6 +11,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [B1](b1-whole-event-as-json.md) | `to_jsonb(t)` of a dataset was NULL | wrong answer | fixed |
 | [B2](b2-window-past-retention.md) | A window longer than the retention drew no warning | wrong answer | fixed |
 | [BOR1](bor1-a-view-borrows-another-order.md) | A view borrowed panes from one that orders strings otherwise, in no release | wrong answer | fixed |
+| [DP2](dp2-an-announced-delete-did-not-wait-for-its-corrections.md) | An announced delete did not wait for its summaries' corrections, in no release | hang | fixed |
 | [POU1](pou1-a-slice-loses-parts-of-a-block.md) | A slice that was made from summaries lost or doubled parts of a block, in no release | wrong answer | fixed |
 | [SMP1](smp1-a-view-counts-repeated-samples.md) | A view that began before its dataset had samples counted their repeats, in no release | wrong answer | fixed |
 | [KFF1](kff1-keep-firing-for-began-again.md) | `keep_firing_for` began again when its rule moved, in no release | wrong answer | fixed |

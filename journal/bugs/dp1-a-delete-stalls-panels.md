@@ -10,6 +10,8 @@ On 5ef34b75 panels waited 8.6 s. On 332935be, on a busier machine, they were slo
 
 **The cause** was that rows could not be taken out of most distinct counts, or of some extremes, so those panes were built again from blocks. Views now [count the rows behind them](../counted-results.md). Why the second build was worse was not traced.
 
+Panels that summaries serve had causes of their own, which [are mended](../deletes-beside-summaries.md).
+
 **Still open.** Panes are built again:
 
 - after hundreds of deletes at once, or one that takes over a million rows from a pane;
