@@ -120,12 +120,13 @@ var plainLines = []string{
 }
 
 // hasPlainLines reports whether a header has Host and otherwise only plainLines, each once and with a value of printable ASCII.
+// So the door and the handler read the same key, whichever of them gets a retry.
 func hasPlainLines(header []byte) bool {
 	var seen uint
 	for line := range bytes.Lines(bytes.TrimRight(header, "\r\n")) {
 		name, value, _ := bytes.Cut(bytes.TrimSuffix(line, []byte("\r\n")), []byte(": "))
 		i := slices.IndexFunc(plainLines, func(plain string) bool { return len(plain) == len(name) && strings.EqualFold(plain, string(name)) })
-		if i < 0 || seen&(1<<i) != 0 || len(bytes.TrimSpace(value)) == 0 || slices.ContainsFunc(value, func(c byte) bool { return c < ' ' || c > '~' }) {
+		if i < 0 || seen&(1<<i) != 0 || len(value) == 0 || len(bytes.TrimSpace(value)) < len(value) || slices.ContainsFunc(value, func(c byte) bool { return c < ' ' || c > '~' }) {
 			return false
 		}
 		seen |= 1 << i

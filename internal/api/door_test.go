@@ -25,7 +25,7 @@ func TestTheDoorLeavesOddBatchesToTheHandler(t *testing.T) {
 		{"POST", "PUT"}, {"/events", "/events?x=1"}, {"/events", "/deletes"}, {"logs", "l%6fgs"}, {"logs", "a/../logs"}, {"logs", ".."}, {"logs", "Logs"},
 		{"Host: x\r\n", ""}, {"Bearer t", "Basic t"}, {"x-ndjson", "x-ndjson; charset=latin1"}, {"zstd", "br"},
 		{key, key + key}, {key, key + "idempotency-key: j\r\n"}, {key, "Idempotency-Key: \r\n"}, {key, "Idempotency-Key:  \r\n"}, {key, "Idempotency-Key: k\x01\r\n"},
-		{key, key + " folded\r\n"}, {key, key + "Authorization: Bearer u\r\n"},
+		{key, "Idempotency-Key: k \r\n"}, {key, key + " folded\r\n"}, {key, key + "Authorization: Bearer u\r\n"},
 		{key, key + "Shardlog-Epoch: 1\r\n"}, {key, key + "Shardlog-Source: s\r\n"}, {key, key + "Shardlog-Offsets: 0-1\r\n"}, {key, key + "Shardlog-Node: n\r\n"},
 	} {
 		if takes(strings.Replace(plain, change[0], change[1], 1)) {
