@@ -98,8 +98,11 @@ func (d *door) Take(h *fasthttp.RequestHeader) func(httpserver.Call) {
 	if !knowsFormat || !knowsEncoding {
 		return nil
 	}
-	key := string(h.Peek("Idempotency-Key"))
+	key, epoch := string(h.Peek("Idempotency-Key")), string(h.Peek(epochHeader))
 	return func(c httpserver.Call) {
+		if epoch != "" {
+			c.Context = writer.WithEpoch(c.Context, shard.ParseEpoch(epoch))
+		}
 		d.taken.Inc()
 		d.route.serve(c.Reply, nil, func(*http.Request) (any, error) {
 			grant, err := d.authorizeToken(c.Context, token, func(within access.Datasets) error { return within.CheckWrite(name) }, access.Ingest)
@@ -115,7 +118,7 @@ func (d *door) Take(h *fasthttp.RequestHeader) func(httpserver.Call) {
 
 // plainLines are the lines of a header that Take reads, or that mean nothing to the handler.
 var plainLines = []string{
-	"Host", "Authorization", "Idempotency-Key", "Content-Type", "Content-Length", "Content-Encoding",
+	"Host", "Authorization", "Idempotency-Key", "Content-Type", "Content-Length", "Content-Encoding", epochHeader,
 	"User-Agent", "Accept", "Accept-Encoding", "Connection", "Traceparent", "X-Forwarded-For", "X-Forwarded-Proto", "X-Request-Id",
 }
 

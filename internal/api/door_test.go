@@ -26,7 +26,7 @@ func TestTheDoorLeavesOddBatchesToTheHandler(t *testing.T) {
 		{"Host: x\r\n", ""}, {"Bearer t", "Basic t"}, {"x-ndjson", "x-ndjson; charset=latin1"}, {"zstd", "br"},
 		{key, key + key}, {key, key + "idempotency-key: j\r\n"}, {key, "Idempotency-Key: \r\n"}, {key, "Idempotency-Key:  \r\n"}, {key, "Idempotency-Key: k\x01\r\n"},
 		{key, "Idempotency-Key: k \r\n"}, {key, key + " folded\r\n"}, {key, key + "Authorization: Bearer u\r\n"},
-		{key, key + "Shardlog-Epoch: 1\r\n"}, {key, key + "Shardlog-Source: s\r\n"}, {key, key + "Shardlog-Offsets: 0-1\r\n"}, {key, key + "Shardlog-Node: n\r\n"},
+		{key, key + "Shardlog-Epoch: 1\r\nShardlog-Epoch: 2\r\n"}, {key, key + "Shardlog-Source: s\r\n"}, {key, key + "Shardlog-Offsets: 0-1\r\n"}, {key, key + "Shardlog-Node: n\r\n"},
 	} {
 		if takes(strings.Replace(plain, change[0], change[1], 1)) {
 			t.Errorf("it takes a batch with %q for %q", change[1], change[0])

@@ -54,12 +54,14 @@ func (s *server) routeWitness() {
 
 // withEpoch lets the writer see the epoch that a request names, in whatever protocol.
 func withEpoch(r *http.Request) *http.Request {
-	named := r.Header["Shardlog-Epoch"]
+	named := r.Header[epochHeader]
 	if len(named) != 1 {
 		return r
 	}
 	return r.WithContext(writer.WithEpoch(r.Context(), shard.ParseEpoch(named[0])))
 }
+
+const epochHeader = "Shardlog-Epoch"
 
 const finalizeRoute = "POST /v1/cluster/upgrade/finalize"
 
