@@ -26,8 +26,8 @@ const (
 	returnsPerProcessor = 100
 	maxRetryAfter       = 20 * time.Second
 
-	// refusalsPerBatch of the cheapest kind take about a quarter as long as a small batch does on all nodes.
-	refusalsPerBatch = 4
+	// The cheapest refusal takes this node a third as long as a small batch does.
+	refusalsPerBatch = 1
 	// While most tenants overload a node, it asks at most returnsPerBatch to come back for each batch that it answers.
 	returnsPerBatch = 0.5
 	// mostOverEven is how many times an even share of its rate a node then lets in of one tenant.
