@@ -93,7 +93,7 @@ func (o *overload) enter(tenant shard.TenantID) bool {
 
 // review, hasRoom, charge and isGeneral need o.mu.
 func (o *overload) review() {
-	o.window.advance(time.Now(), o.batches)
+	o.window.advance(time.Now(), o.batches, len(o.batchesOf))
 	o.full.Store(o.batches >= o.window.width || o.isGeneral())
 }
 
@@ -103,12 +103,13 @@ func (o *overload) hasRoom(tenant shard.TenantID) bool {
 		return hasShare || o.batches < o.window.width
 	}
 	s := o.tenants[tenant]
-	return hasShare && (s == nil || time.Until(s.paidUntil) < defaultTick)
+	return hasShare && (s == nil || o.batches < o.window.width/2 || time.Until(s.paidUntil) < defaultTick)
 }
 
 // charge keeps a tenant that refills its share at once from getting twice the rate of those that take some ticks over it.
+// It applies only while the window is well filled, so that it never leaves the node without work.
 func (o *overload) charge(tenant shard.TenantID) {
-	if s := o.tenants[tenant]; s != nil && o.window.isShort && o.isGeneral() {
+	if s := o.tenants[tenant]; s != nil && o.window.isShort && o.isGeneral() && o.batches >= o.window.width/2 {
 		s.paidUntil = later(s.paidUntil, time.Now()).Add(o.gapAt(mostOverEven) * time.Duration(len(o.tenants)))
 	}
 }

@@ -13,6 +13,8 @@ const (
 	longestQueue = 2 * time.Second
 	// leastWindow senders that wait for their receipts may queue, which harms nobody.
 	leastWindow = 256
+	// With under leastPerTenant batches for each, blocks would shrink, and the rate that the window follows would fall with them.
+	leastPerTenant = 32
 	// A tick is late if most of its blocks are built over lateBuild after they were due, while leastWindow batches are in progress.
 	lateBuild = 200 * time.Millisecond
 	// The shortage begins after behindTicks late ticks, and ends after as many that were not.
@@ -50,7 +52,7 @@ func (w *window) noteBuilt(sinceDue time.Duration, inProgress int) {
 }
 
 // advance ends the present tick if it is over.
-func (w *window) advance(now time.Time, inProgress int) {
+func (w *window) advance(now time.Time, inProgress, tenants int) {
 	if now.Before(w.ends) {
 		return
 	}
@@ -65,7 +67,7 @@ func (w *window) advance(now time.Time, inProgress int) {
 	w.isShort = w.behind == behindTicks || w.isShort && w.behind > 0
 	if w.isShort {
 		narrowest := narrowing * float64(min(w.width, 2*inProgress))
-		w.width = min(max(int(w.rate*longestQueue.Seconds()), int(narrowest), leastWindow), w.widest)
+		w.width = min(max(int(w.rate*longestQueue.Seconds()), int(narrowest), leastWindow, leastPerTenant*tenants), w.widest)
 	} else {
 		w.width = min(2*w.width, w.widest)
 	}

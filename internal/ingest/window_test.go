@@ -95,7 +95,7 @@ func TestAnOverloadedNodeKeepsItsRateAndSharesIt(t *testing.T) {
 				t.Errorf("at %d times its load the node takes %.0f batches a tick, and is %v behind", times, sum, queued)
 			}
 			if means[0] < 0.999 || means[1] > 1.5*means[2] {
-				t.Errorf("a modest, a huge and a usual tenant got in %.2f", means[:3])
+				t.Errorf("at %d times, a modest, a huge and a usual tenant got in %.2f", times, means[:3])
 			}
 			n.run(each(tenants, usual), 20)
 			if _, sum := n.run(each(tenants, usual), 20); sum < tenants*usual-0.01 || n.full.Load() {
@@ -112,6 +112,20 @@ func TestLatenessThatRefusalsDoNotCureCostsNoBatches(t *testing.T) {
 		n.lateBy = time.Second
 		if _, sum := n.run(each(130, 5), 200); sum < 649.99 || !n.window.isShort {
 			t.Errorf("%.0f of 650 batches a tick got in", sum)
+		}
+	})
+}
+
+func TestANodeThatIsStarvedForAWhileKeepsItsBlocksLarge(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		n := newBusyNode()
+		n.lateBy = time.Second
+		for range 100 {
+			n.tick(each(50, 40))
+			n.spare -= defaultTick * 19 / 20
+		}
+		if share := n.window.width / 50; !n.window.isShort || share < 20 {
+			t.Errorf("each tenant may have %d batches in progress", share)
 		}
 	})
 }
