@@ -1,11 +1,13 @@
 # KN30: The `fleet` run collapses in its warm-up
 
-- Status: open, no time
+- Status: open
 - Kind: hang
 - Found by: [a reference run](../runs/reference-after-ab18a17.md)
-- Test: `TestOpenOverloads/KN30` in test/known is expected to fail. It needs `SHARDLOG_STARVED_CORES`, and has not been run
-- Cost: none
+- Test: `TestOpenOverloads/KN30` in test/known is expected to fail. It needs `SHARDLOG_STARVED_CORES`, and has not been run. `TestLatenessThatRefusalsDoNotCureCostsNoBatches` in internal/ingest, `TestFoundersThatReadLateAreNotSentMore` in internal/log/sim and `TestACrowdWaitsLongerForEachHandshakeThatIsLate` in internal/log/logclient cover the causes that are gone
+- Cost: an overloaded node's batches wait about 2 s, where the ones that it took waited under one
 
-The load [needs about 55 cores](../large-fleets.md), and on 26 next to nothing is saved, where it should level off.
+The load needs about as many cores as it has. Next to nothing was saved, where it should level off, and the whole did not start.
 
-**What was tried.** The fixes of [CHK9](chk9-the-burst-broke-freshness.md) and [KN31](kn31-a-slow-fleet-multiplied-a-wide-query.md) remove seven kinds of work that began once calls were slow. Their effect on this run is unknown. Nothing was done about the calls that each small block takes, or about requests that are held while their node doubts their tokens.
+**What is gone.** [The journal](../fleet-collapse.md) traces the loop and what broke it. The whole starts in under 25 s, and half of it saves most of its load, in swings.
+
+**What is left.** At twice its capacity a small cluster saves under a third of that capacity, since its nodes spend their time on new connections.
