@@ -24,7 +24,7 @@ const (
 	overloadedAge = 12 * time.Second
 	calmAge       = 2 * time.Minute
 	// A compactor lets a busy stream's blocks gather for 30 s more, on purpose, which adds
-	// gatheringAge to their mean. So it does a thin stream's. A shard with from thinRows to busyRows waiting has neither.
+	// gatheringAge to their mean. A thin stream's gather half as long. A shard with from thinRows to busyRows waiting has neither.
 	gatheringAge       = 15 * time.Second
 	thinRows, busyRows = 4096, 16_000
 	// With each halvingAge more, a processor works half as much of its time, down to leastShare.
@@ -83,8 +83,10 @@ func (b *backlog) sample(ctx context.Context, log shard.Inspector) {
 		if !slices.ContainsFunc(q.Readers, alive) {
 			q.FreshAge = 0 // holding back would not help a compactor that is dead
 		}
-		if q.FreshRows >= busyRows || q.FreshRows < thinRows {
+		if q.FreshRows >= busyRows {
 			q.FreshAge = max(q.FreshAge-gatheringAge, 0)
+		} else if q.FreshRows < thinRows {
+			q.FreshAge = max(q.FreshAge-gatheringAge/2, 0)
 		}
 		ages = append(ages, min(q.FreshAge, mostAge))
 		if len(ages) == sampledTenants {
