@@ -67,7 +67,7 @@ The whole was not run under load, since its generators need about eight cores. N
 
 **What stands in the way.**
 
-- **Connections, under overload.** Senders that never wait open as many as they may, and a node with 256 MiB keeps 2,457. At 15,000 batches a second, accepting, closing and the first requests, which net/http serves, took about 40% of an ingest node, and building blocks 8%. Pacing from one refusal for each batch on, in place of four, saved 2,100 a second for 1,500 side by side. Counting closed connections against that pace showed no gain, kept `/metrics` silent for a whole run, and was not kept. The next step is a connection that costs no goroutine and no buffers while it waits, so that none need be closed, and a door that takes first requests.
+- **Connections, under overload.** Senders that never wait open as many as they may, and a node with 256 MiB keeps 2,457. At 15,000 batches a second, accepting, closing and the first requests, which net/http serves, took about 40% of an ingest node, and building blocks 8%. Pacing from one refusal for each batch on, in place of four, saved 2,100 a second for 1,500 side by side, and the same at half that load. It kept `/metrics` silent for longer, and was taken back. Counting closed connections against that pace showed no gain, kept `/metrics` silent for a whole run, and was not kept. The next step is a connection that costs no goroutine and no buffers while it waits, so that none need be closed, and a door that takes first requests.
 - **The swing.** With no margin, anything periodic starts a backlog: the minute's burst of alerts took query nodes from 2.7 to 4.4 cores of 13, and the batches saved fell by half for that time. The backlog then drains at the overloaded price.
 - **A core that is full is slower.** A batch cost an ingest node 153 µs on idle cores, and 180 to 330 on full ones.
 

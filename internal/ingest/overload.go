@@ -26,8 +26,8 @@ const (
 	returnsPerProcessor = 100
 	maxRetryAfter       = 20 * time.Second
 
-	// The cheapest refusal takes this node a third as long as a small batch does.
-	refusalsPerBatch = 1
+	// The cheapest refusal takes a third as long as a small batch. A slower pace saved a little more, but kept probes waiting for longer.
+	refusalsPerBatch = 4
 	// While most tenants overload a node, it asks at most returnsPerBatch to come back for each batch that it answers.
 	returnsPerBatch = 0.5
 	// mostOverEven is how many times an even share of its rate a node then lets in of one tenant.
