@@ -67,9 +67,11 @@ Query nodes took 2.5 to 2.7 µs an event, and 3.4 in the last run, which saved a
 
 - **The cold start.** Table views that no stored table feeds are built from rows, which took 27 of its 148 CPU-seconds. Queries were refused for 45 to 70 s.
 - **Bursts.** The load's new dashboards all refresh at one instant, about 107 panels at 8 to 9 ms of CPU on each node. Of that, 42% was the newest rows and late rows that were still owed, 22% blocks and 22% tables. So table views now take in late rows early, and a repeating panel's result is kept beside each stored table. Neither was timed by itself.
-- **A first showing waits in that burst twice,** it seems. In the last run 95 of 100 served reads took a leaf under 250 ms, but half began only when the burst had drained. A request for instalments first has a round that sizes it. Answering in that round, where nothing must be scanned, is the next thing to try.
+- **A first showing waited in that burst twice.** In the last run 95 of 100 served reads took a leaf under 250 ms, but half began only when the burst had drained. A request for instalments first has a round that sizes it, and that reply queued for a processor behind all repeating panels. It now takes none. The gain is not measured.
 - **Panels that no table serves,** 1 to 4 s.
 - **The second or two after a delete.**
+
+**The run that was to measure it collapsed.** Its cores filled at half the usual speed, and the hypervisor took some. The dataset was 32 shards wide, so one query node had it all. The cold start never ended in 230 s: most queries and alerts were refused, the set advanced 16 times, and no table view served anything. Views failed 49 times, and the one reason that was logged is that expressions took too long. Whether table views make such a collapse likelier is not known. Compare with `KeepsTables` false on quiet cores, and try building those that need rows after the panels' own views.
 
 `bench/variables`, on four cores, showed 61, 66, 87 and 83% of its panels within 250 ms in its four rounds. It has no table views.
 
