@@ -36,3 +36,7 @@ An idle cluster of 11 nodes with `--hurry` used 0.6 of a core, and the lane runs
 The rest is flat. No other part of the product has over 6% of the lane, and TLS, compression and summaries are not among its 60 largest costs.
 
 **A wrong guess.** I expected failed passes and tries by value to be the waste in `TestDefinitions/memory`. There were two, and both failed at once.
+
+## A run that showed nothing
+
+The lane `faults` was given five cores, where it has eight, and later nine, while the machine's load average was near 200 and the hypervisor took processors. Each repair took 16 to 83 s, where it usually takes a few, and I stopped the run after 13 faults without a verdict. For 50 s each on those nine cores, a6f719d5 and 76604a7c were equally slow: the median write took 0.3 to 0.6 s on both, and the median read up to 0.4 and 0.5 s. So that points to the machine.
