@@ -214,6 +214,7 @@ These are one story, oldest first.
 | [Review of the first redesigns](runs/review-of-the-first-redesigns.md) | A model's check of each limit, and of each replaced fault test |
 | [The check after the first redesigns](runs/check-after-the-first-redesigns.md) | An independent check of marks, repeats by position, rules and views, under faults |
 | [The check of ticks, summaries and metrics](runs/check-of-ticks-summaries-and-metrics.md) | An independent check of those, of receipt files and tombstones, and of an upgrade from c1638c7 |
+| [The check of witnesses, table views and shared scans](runs/check-of-witnesses-table-views-and-shared-scans.md) | An independent reading of those, and a record of clients under faults and partitions |
 | [Reference runs after ticks and summaries](runs/reference-after-ticks-and-summaries.md) | Old and new builds in turn. Half of `fleet` still collapses, and `whale` misses its limits |
 | [Where the time goes](runs/where-the-time-goes.md) | 20M and 40M events/s on 512 cores, beside the machines' limit, and what to change |
 | [On real machines](runs/scaling.md) | 18 to 1,020 cores, and up to 40M events/s |
