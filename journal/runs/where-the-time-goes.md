@@ -5,94 +5,117 @@ One machine can't say: its packets cost next to nothing, and it has neither 64 h
 
 **The answer.** 512 cores don't hold the limits at 40M events/s, and no run held all of them at 20M.
 
-- **8f6d98be collapsed at 40M,** and saved 17M. The log nodes' one lock filled first, and batches then stopped sharing blocks.
-- **817c3778, which has mends for both, saved all 40M** for the 90 s that it ran. An event took **8.1 µs of the machines, 3.7 times the limit of 2.2.** Alerts' p99 was 12.8 s, because queries queued on the ten hosts that were full.
-- At 20M that build missed only alerts' p99, with 120 ms.
+- **81aeed14 collapsed at 40M after 90 s** (G), with `plan`'s 22 log nodes. With 33 it saved 39.6M for the 90 s that it ran (K), but had begun to refuse queries. An event took **9.1 µs of the machines, 4.1 times the limit of 2.2.**
+- **At 20M it answered everything** for 270 s (H), with hosts 40% busy. Alerts' p99 was 142 ms, and three more limits on waits were missed.
+- **Events have not become cheaper.** On the same machines, 76604a7c took 9.8 µs at 19M and 81aeed14 took 10.0 at 20M. The newer build's alerts were about twice as fast at p99.
+- **One tenant of 4.7M events/s does not hold either.** See [below](#one-large-tenant).
 
-Nothing was wrong, lost or doubled in the four runs that finished. Every position and every tenant's total was checked, and 3,304 to 14,662 answers a run were recomputed.
+Nothing was wrong, lost or doubled in G and H, nor in B to E. Every position and every tenant's total was checked, and 6,146 and 2,791 answers were recomputed. The other runs were ended before their checks.
 
 ## The table
 
-10 January 2027, on 64 virtual machines of 8 cores, 33 of them with a log node. Each column is **one run, with thin windows,** on a tunnelled network. [What flatters and what harms](#what-flatters-and-what-harms) says more.
-A cell with three figures gives **half of the machines, 90%, and the last.** One with two gives **the typical request and the slowest 1%.** Bold figures miss a limit of the standard load.
+10 January 2027, on 64 virtual machines of 8 cores. Each column is **one run, with thin windows,** on a tunnelled network. **D and E had other machines than the rest,** so compare J with H, and K with G.
+A cell with two figures gives the typical request and the slowest 1%. A range gives the typical generator's p99 in successive periods of 10 s. Bold figures miss a limit of the standard load.
 
-| | The limit | B | C | D | E |
-| --- | --: | --: | --: | --: | --: |
-| Build | | 8f6d98be | 8f6d98be | 817c3778 | 817c3778 |
-| Events a second sent, and tenants | | 20M, 1,500 | 40M, 3,000 | 20M, 1,500 | 40M, 3,000 |
-| Seconds of the load that were measured | | 240 to 330 | 120 to 210 | 120 to 180 | 45 to 90 |
-| How full alerts' and panels' windows were, % | | 94, 14 | 57, 8 | 50, 7 | 23, 3 |
-| Events saved a second | 120M | 20.0M | **16.9M** | 20.0M | 40.1M |
-| *CPU for an event, µs* | | | | | |
-| All work of the machines | 2.2 | 9.4 | 24.8 | 8.5 | 8.1 |
-| Query nodes | 0.10 | 2.10 | 8.22 | 1.61 | 2.52 |
-| Ingest nodes | 0.62 | 1.65 | 4.40 | 1.60 | 1.66 |
-| Blob nodes | | 1.11 | 4.12 | 0.96 | 0.85 |
-| Compactors | 0.30 | 0.50 | 1.03 | 0.45 | 0.49 |
-| Log nodes | | 0.83 | 0.95 | 0.65 | 0.41 |
-| Retention workers | | 0.15 | 0.20 | 0.12 | 0.09 |
-| The tunnel, and the kernel's threads | 1.2 | 3.90 | 6.44 | 3.69 | 2.52 |
-| Stolen, on top of all work | | 3.88 | 2.63 | 2.63 | 1.21 |
-| *Bytes for an event* | | | | | |
-| Received by hosts | 165 | 228 | 846 | 201 | 213 |
-| Written to disk | 164 | 224 | 236 | 193 | 217 |
-| Read from disk | 0 | 62 | 176 | 31 | 78 |
-| Blocks for each batch | | 0.29 | 0.97 | 0.30 | 0.31 |
-| *Phases, seconds* | | | | | |
-| Hosts' first start, until ready | | 20, 22, 23 | 27, 30, 32 | 24, 28, 29 | 32, 44, 47 |
-| Generators create tenants, in B to D during that start | | 9.7, 10.4, 10.6 | 23, 23, 24 | 17, 18, 18 | 6.1, 6.5, 6.9 |
-| Generators fill in 40M rows | 0.3 | 1.6, 2.2, 2.4 | 2.3, 2.6, 2.8 | 1.3, 1.5, 1.6 | 2.0, 2.2, 2.4 |
-| Warm-up, until a generator's limits first held | | never | never | 107, 167, 171 | never |
-| From the load's end until no compaction was due | | 5, 10, 15 | 6, 27, 54 | 6, then not recorded | 6, 8, 13 |
-| *Requests, ms* | | | | | |
-| Acknowledgement | 6 | 198, **540** | **refused** | 196, 400 | 300, **3,400** |
-| Alert | 6 | 21, **345** | **refused** | 15, **120** | 67, **12,800** |
-| Panel up to an hour | 6 | 30, **435** | **refused** | 22, 146 | 91, **refused** |
-| Longer panel | 6 | 30, 435 | **refused** | 21, 142 | 90, **refused** |
-| First-time query | | 47, 990 | **refused** | 28, 305 | 92, **refused** |
-| The ten largest tenants' p99: alerts; panels | | **1,880; 22,000** | **refused** | **152**; 222 | **14,000; refused** |
-| Answered, % of queries or of batches, whichever is less | | 99.99 | **22.6** | 100 | **99.26** |
-| *Where the mean batch was, ms* | | | | | |
-| Waiting for its token to be trusted | | | 7,190 | | |
-| Lingering, or waiting for the batch that saves its block | | 153 | 280 | 158 | 232 |
-| Passed to another ingest node | | 2 | | 0.1 | 17 |
-| Waiting for a processor | | | 1,350 | | 4 |
-| Putting the block | 2 | 11 | 870 | 8 | 14 |
-| Calling the log | 4 | 13 | 3,440 | 8 | 25 |
-| *Where the mean query was on its shards' nodes, ms* | | | | | |
-| Waiting for the log's position, and a snapshot there | 4 | 32 | 1,880 | 17 | 76 |
-| Waiting for a processor | | 0.4 | 2,140 | | 248 |
-| Waiting for a view | | 9 | 1,410 | | 82 |
-| In a scan, waiting for its next block | | 4 | 300 | 2 | 12 |
-| *Hosts' cores, % of the time* | | | | | |
-| Working | | 37, 44, 49 | 85, 86, 87 | 33, 40, 54 | 64, 75, 87 |
-| The mean of that: our user code; our system calls; the tunnel | | 17; 7; 15 | 47; 16; 21 | 15; 6; 14 | 36; 12; 20 |
-| Stolen | | 9, 34, 53 | 6, 17, 47 | 6, 32, 41 | 5, 22, 50 |
-| Idle | | 51, 60, 66 | 9, 11, 20 | 59, 68, 78 | 26, 41, 52 |
-| *Hosts, % of the clock's time* | | | | | |
-| The disk was at work | | 25, 37, 50 | 33, 42, 49 | 20, 30, 41 | 36, 48, 58 |
-| Some thread waited for a core | | 19, 29, 36 | 71, 73, 74 | 13, 25, 35 | 49, 64, 75 |
-| Some thread waited for the disk | | 4, 7, 11 | 6, 9, 12 | 3, 5, 8 | 6, 9, 13 |
-| Some thread waited for memory | | 0 | 0 | 0 | 0 |
+| | The limit | D | J | H | E | K | G |
+| --- | --: | --: | --: | --: | --: | --: | --: |
+| Build | | 817c3778 | 76604a7c | 81aeed14 | 817c3778 | 81aeed14 | 81aeed14 |
+| Log nodes | | 33 | 33 | 22 | 33 | 33 | 22 |
+| Events a second sent, and tenants | | 20M, 1,500 | 19M, 1,425 | 20M, 1,500 | 40M, 3,000 | 40M, 3,000 | 40M, 3,000 |
+| Seconds of the load that were measured | | 120 to 180 | 40 to 140 | 120 to 270 | 45 to 90 | 45 to 90 | 45 to 90 |
+| How full alerts' and panels' windows were, % | | 50, 7 | about 30, 4 | 64, 9 | 23, 3 | about 23, 3 | about 23, 3 |
+| Events saved a second | 120M | 20.0M | 19.0M | 20.0M | 40.1M | **39.7M** | **38.5M** |
+| *CPU for an event, µs* | | | | | | | |
+| All work of the machines | 2.2 | 8.5 | 9.8 | 10.3 | 8.1 | 9.1 | 9.9 |
+| Query nodes | 0.10 | 1.61 | 2.32 | 2.73 | 2.52 | 2.85 | 3.23 |
+| Ingest nodes | 0.62 | 1.60 | 1.92 | 1.98 | 1.66 | 1.95 | 2.06 |
+| Blob nodes | | 0.96 | 0.90 | 1.09 | 0.85 | 0.93 | 1.13 |
+| Compactors | 0.30 | 0.45 | 0.84 | 0.86 | 0.49 | 0.88 | 0.92 |
+| Log nodes | | 0.65 | 0.70 | 0.49 | 0.41 | 0.37 | 0.27 |
+| Retention workers | | 0.12 | 0.12 | 0.13 | 0.09 | 0.10 | 0.10 |
+| The tunnel, and the kernel's threads | 1.2 | 3.69 | 3.64 | 3.57 | 2.52 | 2.40 | 2.56 |
+| Stolen, on top of all work | | 2.63 | 3.64 | 3.83 | 1.21 | 1.51 | 1.65 |
+| *Bytes for an event* | | | | | | | |
+| Received by hosts | 165 | 201 | 199 | 220 | 213 | 219 | 285 |
+| Written to disk | 164 | 193 | 190 | 208 | 217 | 222 | 216 |
+| Read from disk | 0 | 31 | 36 | 52 | 78 | 91 | 125 |
+| Blocks for each batch | | 0.30 | 0.25 | 0.25 | 0.31 | 0.19 | 0.14 |
+| *Phases, seconds: half of the machines, and 90%* | | | | | | | |
+| Hosts' first start, until ready | | 24, 28 | | 6.4, 8.3 | 32, 44 | | 11, 13 |
+| Generators create tenants | | 17, 18 | | 2.8, 2.9 | 6.1, 6.5 | | 8.3, 8.6 |
+| Generators fill in 40M rows | 0.3 | 1.3, 1.5 | | 3.3, 3.6 | 2.0, 2.2 | | 1.2, 1.3 |
+| Warm-up, until a generator's limits first held | | 107, 167 | | 153, never | never | never | never |
+| *Requests, ms* | | | | | | | |
+| Acknowledgement | 6 | 196, 400 | 475 to **750** | 265, **520** | 300, **3,400** | **2,600 to 3,400** | **4,450 to 7,200** |
+| Alert | 6 | 15, **120** | **255 to 680** | 22, **142** | 67, **12,800** | **1,200 to 6,400** | **4,400 to refused** |
+| Panel up to an hour | 6 | 22, 146 | | 34, 218 | 91, **refused** | | |
+| Longer panel | 6 | 21, 142 | | 33, 224 | 90, **refused** | | |
+| First-time query | | 28, 305 | | 47, 530 | 92, **refused** | | |
+| The ten largest tenants' p99: alerts; panels | | **152**; 222 | | **238; 400** | **14,000; refused** | | |
+| Answered, % | | 100 | 100 | 100 | **99.26** | 100 to **98.7** | **99.3 to 95.4** |
+| *Where the mean batch was, ms* | | | | | | | |
+| Lingering, or waiting for the batch that saves its block | | 158 | | 209 | 232 | | 1,140 |
+| Putting the block | 2 | 8 | | 11 | 14 | | 25 |
+| Calling the log | 4 | 8 | | 13 | 25 | | 83 |
+| *Where the mean query was on its shards' nodes, ms* | | | | | | | |
+| Waiting for the log's position, and a snapshot there | 4 | 17 | 22 | 16 | 76 | 103 | 470 |
+| Waiting for a processor | | | | 0.3 | 248 | | 670 |
+| Waiting for a view | | | | 2 | 82 | | 390 |
+| In a scan, waiting for its next block | | 2 | | 5 | 12 | | 135 |
+| *Hosts' cores, % of the time: the median in D and E, and otherwise the mean* | | | | | | | |
+| Working | | 33 | 36 | 40 | 64 | 70 | 74 |
+| Stolen | | 6 | 14 | 15 | 5 | 12 | 12 |
+| Idle | | 59 | 50 | 45 | 26 | 18 | 13 |
 
-Stages come from goroutine profiles by Little's law, and a blank one was too small to be listed. Processes' times add up to as much as 9% more than the machines', which the kernel counts by ticks.
-For each second on a core in E, query nodes' threads waited 2.3 s for one, ingest nodes' 2.8, blob nodes' 1.9 and log nodes' 1.7.
+Stages come from goroutine profiles by Little's law. A blank cell was too small, or was not worked out. Processes' times add up to as much as 9% more than the machines', which the kernel counts by ticks.
+Over J's seconds, H's alerts were at 107 to 222 ms, it waited 18 ms for the log, and its query nodes took 2.69 µs. H also missed the ten largest tenants' alert p99.9, with 1.86 s, and its memory grew by 40%.
 
 ### The top of the profiles
 
-These are shares of each role's CPU in E, with callees, over 20 s on all hosts.
+These are shares of each role's CPU in H, with callees, over 20 s on all hosts.
 
 | Role | |
 | --- | --- |
-| Query | Views' steps 41%. Within them, copying rows (`rowTable.with`, `block.Appender.Append`) 18%, and `Advance.startOver` 17%, which overlap. Grouping 17%, allocation 10%, decoding columns 9%. Serving the queries themselves 13%. |
-| Ingest | Parsing 29%, decompressing 18%, encoding 9%. A quarter lies outside `Ingest`, in HTTP, sockets and the runtime. |
-| Blob | System calls 55%. Puts 29%, reading files 20%. |
-| Compactor | `Merge.Write` 68%, of which text columns are 36 points. |
-| Log | System calls 30%, sending 18%, applying records 15%. 45% is under the node's one lock. |
+| Query | Views' steps 30%, grouping 22%, summary tables 10%, copying rows 9%, allocation 9%. They overlap. Serving the queries themselves 8%. |
+| Ingest | Parsing 30%, decompressing 18%. A quarter lies outside `Ingest`, in HTTP, sockets and the runtime. |
+| Blob | System calls 57%. Puts 29%, reading files 14%. |
+| Compactor | `Merge.Write` 43%, summaries 26%. |
+| Log | System calls 36%, sending 15%, applying records 14%. 41% is under the node's one lock. |
+
+## How G collapsed
+
+The hosts filled as the windows did, and then several things fed on the delay. These are sums over the cluster.
+
+| Seconds of the load | 0 to 20 | 20 to 40 | 40 to 60 | 60 to 80 | 80 to 100 | 100 to 120 | 140 to 160 |
+| --- | --: | --: | --: | --: | --: | --: | --: |
+| Idle cores | 122 | 98 | 67 | 59 | 47 | 51 | 72 |
+| Query nodes' cores | 74 | 100 | 111 | 134 | 136 | 155 | 132 |
+| Query nodes' hedged reads of blobs a second | 790 | 1,700 | 3,100 | 7,300 | 26,000 | 52,000 | 91,000 |
+| Their bytes between zones, GB/s | 0.16 | 0.45 | 0.78 | 1.4 | 3.0 | 3.5 | 3.6 |
+| Replicas of logs without a leader | 270 | 43 | 740 | 1,250 | 2,850 | 10,100 | 11,000 |
+| Shards that query nodes follow | 6,000 | 6,500 | 6,800 | 7,300 | 8,900 | 12,500 | 33,500 |
+
+At about 80 s the control log could no longer be read. Its three replicas share log nodes with the data's logs. Ten seconds later 74,000 requests waited for their tokens to be trusted.
+From 120 s to the end, 8% of batches and a fifth of the queries were answered. A minute after the load had ended, every tenant's total could be read again. I did not find which of these loops matters most.
+
+**A rehearsal had collapsed at the same second** (d2fedcaf, with 18 log nodes, on other machines). 19 goroutines queued for each log node's lock, and log nodes' threads waited three times as long as they ran.
+`plan` then went to one log node for three hosts, and the other roles gave way further to log and blob nodes. G shows that this was not enough. K, with 33, had 2,000 hedges a second where G had 26,000. **E and K both ended at 90 s, so neither shows that 33 hold.**
+
+## One large tenant
+
+Does one tenant of 4.7M events/s keep its alerts within 100 ms, and open a new dashboard in time? That needs about a hundred cores, which one machine lacks. 97b7fbaf ran `--whale` from a cold start on twelve hosts of 8 cores, with one generator of 8.
+
+| Sent | Seconds | Saved | Answered, in periods of 10 s | Alerts' p99 | Panels' p99 |
+| --: | --: | --: | --- | --- | --- |
+| 4.7M | 220 | **3.7 to 4.3M** | **0 to 92%** | **530 ms to refused** | **Refused** |
+| 1.5M | 150 | 1.5M | 100% | 73 to **162 ms** after 75 s | **310 to 900 ms** after 75 s |
+
+At 4.7M the ingest nodes refused no batch in the periods that I examined, and the generator gave up on the rest. Queries were refused as over their limit. Eight hosts did the queries' work, and two of them were full while the cluster was 40% idle.
+At 1.5M four hosts did it. I ended both runs before the oracle had finished, so **their answers were not checked,** and the new dashboards have no figures of their own.
 
 ## How the limit was counted
 
-All machines ran `breakdown speeds` at once, and then the write path's benchmarks on every core.
+The machines of A to E ran `breakdown speeds` at once, and then the write path's benchmarks on every core.
 
 | A host | Worst | Median | Best |
 | --- | --: | --: | --: |
@@ -117,10 +140,29 @@ An event arrives as 53 bytes. With three copies, its fresh and merged blocks tak
 | Disks | 164 bytes written | 33% | **120M** |
 | Memory | About 1,100 bytes: its text written and read once, and each copy twice | 1% | |
 
-The first 0.92 µs is our own loops run alone, so better loops could lower it. The 0.1 is assumed. Over half of the limit is this network's cost: without that it is 1.0 µs, and our processes take six times as much.
+The first 0.92 µs is our own loops run alone, so better loops could lower it. The 0.1 is assumed. Over half of the limit is this network's cost: without that it is 1.0 µs, and our processes took six times as much in E.
 A request's 6 ms is three round trips: the client's, and then either a put and an append, or a question to the sequencer and its confirmation by a quorum.
 
-## What broke, and why the last were last
+## What stands in the way
+
+The gains are worked out from the table, and not measured.
+
+| | Kind | Change | Gain |
+| --- | --- | --- | --- |
+| 1 | Collapse | **Give hedged reads of blobs a budget,** such as a twentieth of all reads. Their delay now grows by 200 ms at most, and only when a hedge loses. | In G's collapse, most of 110,000 reads a second and of 3.6 GB/s. |
+| 2 | Collapse | **Keep the control log readable when log nodes are behind,** with a queue or nodes of its own. Until then, give 64 hosts `--log 33`. | A late data log no longer stops every request at its token. |
+| 3 | Busy | **Give query nodes less to do.** At this size they have not become cheaper. | From 2.85 µs to the bar of 0.75 frees 84 cores. |
+| 4 | Busy | **Send fewer messages.** At 20M, blob nodes answer 32,000 calls a second for 7,500 blocks. Twice the events take the tunnel only from 71 to 95 cores. | Up to 1.2 µs in the tunnel, and 0.7 in blob, log and retention nodes. |
+| 5 | Busy | **Trim ingest's work around its loops.** [The options](../write-path-floor.md) are all small. | 0.8 µs, to the bar of 1.15. |
+| 6 | Waiting | **Find the rest of the wait for the log.** [Witnesses](../reads-with-witnesses.md) took a round trip away, yet it fell only from 22 ms to 18, with a third fewer log nodes. One witnessed read in eight is hedged, and reads are still answered under the node's lock. | Up to 12 ms of a typical alert's 22. |
+| 7 | Tail | **Spread a large tenant over more query nodes.** | It used four to eight hosts of twelve. |
+
+Twice the limit is 4.4 µs, and K took 9.1. Changes 3, 4 and 5 together would give about 4.3, so all three are needed.
+No number of cores is known to hold every limit at 40M. H nearly did at 39,000 events/s a core, which would be about 1,000 such cores.
+
+## The earlier runs
+
+A to C ran 8f6d98be, and D and E 817c3778. B sent 20M events/s, and took 9.4 µs for each. C sent 40M, collapsed, and saved 17M.
 
 **Run A: nine log nodes, which is `plan`'s default, did not take 20M from a cold start** (8f6d98be). Hosts were a third idle, yet a batch took 4 s and 15% of queries got 503. This was waiting for others.
 Each log node served 3,000 appends and 2,100 reads a second through one lock (`logserver.Server.with`), with some 55 goroutines queued on it. Late answers kept batches from sharing blocks, at 0.8 blocks a batch, which more than doubled the appends.
@@ -141,54 +183,37 @@ The other two alone held 45%. They had only 5 and 6% stolen, but each had a log 
 A host's share of slow queries goes with its lack of idle time (0.88), its stolen time (0.75) and slow cores (0.49). Moving a shard takes 75 s, which is most of this run, and only 128 of 7,900 queries a second were hedged.
 All but one of the 33,545 failed batches were refused as a surge, though no tenant's rate ever changed. Those tenants were new, and rules were late.
 
-## What to change, in order
-
-The gains are worked out from E, and not measured.
-
-| | Kind | Change | Gain |
-| --- | --- | --- | --- |
-| 1 | Busy | **Give query nodes less to do.** Views copy and decode rows that summaries would already have added up, and allocate 660 bytes an event. | From 2.5 µs to the bar of 0.75 frees 70 cores. |
-| 2 | Tail | **Relieve a full host within seconds.** Its queries should go to their standbys as soon as they queue for a processor, and its new views should be built elsewhere. Balance by the time that a host really gets. | Two thirds of the waiting. The cluster had 138 idle cores meanwhile. |
-| 3 | Waiting | **Stop asking the log for each query.** Confirm the positions of all shards of a log node in one call, and answer such calls outside the lock. | Up to 13 ms of 20 at half load, where it is the only large wait. |
-| 4 | Busy | **Send fewer messages.** Twice the events took the tunnel only from 73 to 100 cores, and log nodes from 13 to 17, so most of their cost is not for events. A host with a log node sends 6,000 to 11,000 more packets a second than one without. Blob nodes answer 77,000 calls a second for 19,000 blocks. | 0.9 µs in the tunnel, and 0.7 in blob, log and retention nodes. |
-| 5 | Waiting | **Have `plan` give enough log nodes, or let one use several cores.** Nine were too few for 8f6d98be, and were not tried on 817c3778. With 33, a first start takes 23 to 47 s in place of 8. | A default that works at this size. |
-| 6 | A fault | **Don't take a new, steady tenant for a surge.** | The 0.6% of batches that were refused. |
-| 7 | Busy | **Trim ingest's work around its loops,** which are 0.62 µs of its 1.66 when run alone. | 0.5 µs, to the bar of 1.15. |
-
-**What stands between us and twice the limit.** That is 4.4 µs, and E took 8.1. Changes 1, 4 and 7 together would give about 4.3, so all three are needed. Disks and the network are half used, and compactors are within twice their limit already.
-Cheaper events alone will not hold the waits: D missed with hosts a third busy. That takes 2 and 3. No number of cores is known to hold every limit at 40M. D nearly did at 39,000 events/s a core, which would be about 1,000 such cores.
-
 ## What flatters and what harms
 
-- **Windows were thin,** since a disk had 24 GB free, and the time on the machines was limited. E is little more than a cold start: it shows that the rate can be saved, and not that it stays so. Memory was still growing in B and C, and the others were too short to say.
-- **The largest tenant sent 204,000 events/s.** The standard load repeats one group of 75 tenants for each 1M, so it has no tenant of 4.7M. There were no faults, no real rules and no TLS.
-- **Stolen time** was 9 to 15% on average, and differed between runs. It was 15% in B and 10% in D, which may be part of D's gain. Generators lost as much, and their lag's p99 was 17, 78, 9 and 960 ms, which is in the waits.
-- **817c3778 differs from 8f6d98be by many commits,** so the table does not say what each gained. Summaries were off in both.
-- **E had extra load.** Its cluster also held the 3,000 idle tenants of a false start, and 1M events/s from each of three generators had run there for 45 s. A run of 45 s also asks for every dataset's size each second, which made 2,900 more calls a second.
+- **Windows were thin,** since a disk had 24 GB free, and the time on the machines was limited. E and K are little more than cold starts.
+- **The largest tenant sent 204,000 events/s.** The standard load repeats one group of 75 tenants for each 1M. There were no faults, no real rules and no TLS.
+- **The later machines were probably slower.** I did not measure their speeds, but ingest nodes took a fifth longer on them with either build. Their compactors also made summaries, which D's and E's did not.
+- **Stolen time** was 9 to 15% on average, and differed between runs. In H, 12 to 20 query nodes [left their work to others](../relieving-a-full-host.md) for it. Generators lost as much, and their lag's p99 was 32 ms in H.
+- **The builds differ by many commits,** so the table does not say what each gained. No older build ran at 40M on the later machines.
+- **J's cluster also held 1,575 idle tenants,** and E's held 3,000, from false starts. `status` did not succeed before J.
 - **The disks looked over four fifths full** to the nodes, which may be why blob nodes rewrote 11 to 40 bytes an event.
 
 ## To repeat it
 
-The hosts were AMD EPYC virtual machines of 8 cores and 32 GiB, dealt to three zones in turn, with no delay added between zones. There were 40 generators of 4 cores, which were 25 to 48% busy.
+The hosts were virtual machines of 8 cores and 32 GiB in three zones, with no delay added between zones. There were 40 generators of 4 cores, which were 25 to 48% busy.
 [The benchmarks' page](../../bench/README.md#where-the-time-goes) has the commands of `bench/breakdown`, which ran on all 104.
 
 ```sh
-shardlog plan --cluster cluster.json --hosts $HOSTS --zones $ZONES --log 33 --insecure-network   # A: without --log
+shardlog plan --cluster cluster.json --hosts $HOSTS --zones $ZONES --insecure-network   # B to E, J and K: with --log 33
 shardlog init --cluster cluster.json --host $HOST    # on all hosts, before any starts
 shardlog host --cluster cluster.json --host $HOST
-standard --cluster cluster.json --rate 40M --history 40M --seed 8004 --warmup 45s --duration 45s --check-for 2s \
+standard --cluster cluster.json --rate 40M --history 40M --seed 9031 --warmup 120s --duration 90s --check-for 2s \
   --generators 40 --slice $I --start-at $UNIX_TIME --json slice-$I.json
+standard --cluster cluster.json --whale --rate 4700k --history 10M --seed 9020 --warmup 90s --duration 130s
 writepath.test -test.run none -test.cpu 1 -test.bench 'Compact/middling/keys|ParseAndEncode/standard/1000$'   # one on each core
 ```
 
-The seeds of A to E were 8001, 8002, 8003, 8002 and 8004. The table has the other runs' rates and times. Each run needs a new plan. Five runs took 30 minutes of the machines.
+The seeds of A to E were 8001, 8002, 8003, 8002 and 8004. G, J and K had 9031, and H 9032. Each run needs a new plan.
 
 ## What I got wrong
 
-- Twice the generators' start time passed before their history was in, which cost four minutes. I had allowed for the start of nine log nodes. Wait for `status` to succeed, and only then choose the time.
+- J was to be 76604a7c at 40M. 21 generators missed their start time, as some had twice before. I read only one generator's log, and reported that the older build held 40M and that the newer one was worse. Add up all generators before you believe a run.
+- I saw in the rehearsal that 13% of the reads of blobs were hedged, and left that for later.
+- I chose 22 log nodes without a run that showed them to be enough.
 - I first reported A as a collapse that would last. Its later samples show that it was ending.
 - I expected the stolen time to set B's tail, as [earlier runs](../real-machines.md) had guessed. But the quietest hosts had nearly as many slow queries as the typical one, which led to the stall.
-
-## The next questions
-
-Does the same size hold its limits with [witnesses](../reads-with-witnesses.md), [relief](../relieving-a-full-host.md) and cheaper views, and if not, what rate does? And does one tenant of several million events a second keep its alerts within 100 ms, and open a new dashboard in time? That needs about a hundred cores, which one machine lacks.
