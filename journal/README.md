@@ -215,6 +215,8 @@ These are one story, oldest first.
 | [The check after the first redesigns](runs/check-after-the-first-redesigns.md) | An independent check of marks, repeats by position, rules and views, under faults |
 | [The check of ticks, summaries and metrics](runs/check-of-ticks-summaries-and-metrics.md) | An independent check of those, of receipt files and tombstones, and of an upgrade from c1638c7 |
 | [The check of witnesses, table views and shared scans](runs/check-of-witnesses-table-views-and-shared-scans.md) | An independent reading of those, and a record of clients under faults and partitions |
+| [Reference runs after table views](runs/reference-after-table-views.md) | Old and new builds in turn. `steady` is dearer than c1638c7, and half of `fleet` swings |
+| [Metrics beside Prometheus](runs/metrics-beside-prometheus.md) | Three runs each beside two Prometheuses, what limits them, and a thousand rules |
 | [Reference runs after ticks and summaries](runs/reference-after-ticks-and-summaries.md) | Old and new builds in turn. Half of `fleet` still collapses, and `whale` misses its limits |
 | [Where the time goes](runs/where-the-time-goes.md) | 20M and 40M events/s on 512 cores, beside the machines' limit, and what to change |
 | [On real machines](runs/scaling.md) | 18 to 1,020 cores, and up to 40M events/s |

@@ -57,7 +57,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [HLF4](hlf4-a-stall-after-a-join.md) | Writes stalled for two seconds after a join | hang | partly fixed |
 | [HLF5](hlf5-clients-waited-behind-a-hung-disk.md) | A log node with a hung disk kept its clients waiting, in no release | hang | fixed |
 | [CI16](ci16-passes-over-arithmetic.md) | A query in passes was refused in the crowded lane | slow path | fixed |
-| [ELC1](elc1-first-elections-on-slow-disks.md) | A new cluster on slow disks repeats some first elections | slow path | open |
+| [ELC1](elc1-first-elections-on-slow-disks.md) | A new cluster on slow disks repeats some first elections | slow path | fixed |
 
 ## Worked on since d33a325
 
@@ -105,7 +105,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [KN27](kn27-metrics-need-no-token.md) | `/metrics` needs no token | security | fixed |
 | [KN28](kn28-a-limited-token-saw-the-tenants-query-time.md) | A limited token saw the whole tenant's `query_cpu_seconds`, and titles that name other datasets | security | partly fixed |
 | [KN29](kn29-deleted-values-in-names-and-files.md) | Deleted values outlasted `erase_within` in field names, and in a stopped query node's file | security | partly fixed |
-| [KN30](kn30-the-fleet-run-collapses.md) | The `fleet` run collapses in its warm-up | hang | open, no time |
+| [KN30](kn30-the-fleet-run-collapses.md) | The `fleet` run collapses in its warm-up | hang | open |
 | [KN31](kn31-a-slow-fleet-multiplied-a-wide-query.md) | A wide query on starved nodes multiplied its own work | hang | partly fixed |
 | [KN32](kn32-sequences-of-lost-log-nodes.md) | Some sequences of lost log nodes stop a log though a majority is up | hang | open |
 | [KN33](kn33-one-more-host-beside-a-lost-zone.md) | Beside a lost zone, one more lost host stops its logs | hang | a limit |
