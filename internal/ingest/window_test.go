@@ -14,6 +14,8 @@ type busyNode struct {
 	*overload
 	// lateBy makes every block late, whatever the node lets in.
 	lateBy time.Duration
+	// inBursts has all of a tenant's batches of a tick come before the next tenant's.
+	inBursts bool
 	// queue has at most one block for each tenant, and gathering the batches that wait for the next.
 	queue     []queuedBlock
 	gathering map[int]int
@@ -34,16 +36,26 @@ func newBusyNode() *busyNode {
 // tick offers each tenant's batches, and returns how many of each got in.
 func (n *busyNode) tick(offered []int) []int {
 	admitted := make([]int, len(offered))
-	for round := range slices.Max(offered) {
+	offer := func(tenant int) {
+		if n.enter(shard.TenantID(tenant)) {
+			admitted[tenant]++
+			n.gathering[tenant]++
+		} else {
+			n.turnAway(shard.TenantID(tenant), time.Now())
+		}
+	}
+	if n.inBursts {
 		for tenant, batches := range offered {
-			if round >= batches {
-				continue
+			for range batches {
+				offer(tenant)
 			}
-			if n.enter(shard.TenantID(tenant)) {
-				admitted[tenant]++
-				n.gathering[tenant]++
-			} else {
-				n.turnAway(shard.TenantID(tenant), time.Now())
+		}
+	} else {
+		for round := range slices.Max(offered) {
+			for tenant, batches := range offered {
+				if round < batches {
+					offer(tenant)
+				}
 			}
 		}
 	}
@@ -77,13 +89,27 @@ func (n *busyNode) run(offered []int, ticks int) (means []float64, sum float64) 
 	return means, sum
 }
 
+// inBothOrders runs a test with the tenants' batches mixed, and with them in bursts.
+func inBothOrders(t *testing.T, test func(*testing.T, *busyNode)) {
+	for name, inBursts := range map[string]bool{"mixed": false, "in bursts": true} {
+		t.Run(name, func(t *testing.T) {
+			simtime.Test(t, func(t *testing.T) {
+				n := newBusyNode()
+				n.inBursts = inBursts
+				test(t, n)
+			})
+		})
+	}
+}
+
 func each(tenants, batches int) []int { return slices.Repeat([]int{batches}, tenants) }
 
 func TestAnOverloadedNodeKeepsItsRateAndSharesIt(t *testing.T) {
 	const tenants, usual = 130, 5 // which takes 94% of the processor
+	// docs/ingest.md gives this bound.
+	const longest = 2 * time.Second
 	for _, times := range []int{2, 4} {
-		simtime.Test(t, func(t *testing.T) {
-			n := newBusyNode()
+		inBothOrders(t, func(t *testing.T, n *busyNode) {
 			if _, sum := n.run(each(tenants, usual), 40); sum < tenants*usual-0.01 {
 				t.Fatalf("of a load that fits, %.0f batches a tick got in", sum)
 			}
@@ -91,14 +117,14 @@ func TestAnOverloadedNodeKeepsItsRateAndSharesIt(t *testing.T) {
 			offered[0], offered[1] = 1, 100*usual
 			n.run(offered, 120)
 			means, sum := n.run(offered, 120)
-			if queued := time.Duration(float64(n.batches) / sum * float64(defaultTick)); sum < tenants*usual || queued > longestQueue*5/4 || n.refusalGap() == 0 {
+			if queued := time.Duration(float64(n.batches) / sum * float64(defaultTick)); sum < tenants*usual || queued > longest || n.refusalGap() == 0 {
 				t.Errorf("at %d times its load the node takes %.0f batches a tick, and is %v behind", times, sum, queued)
 			}
 			if means[0] < 0.999 || means[1] > 1.5*means[2] {
 				t.Errorf("at %d times, a modest, a huge and a usual tenant got in %.2f", times, means[:3])
 			}
 			n.run(each(tenants, usual), 20)
-			if _, sum := n.run(each(tenants, usual), 20); sum < tenants*usual-0.01 || n.full.Load() {
+			if _, sum := n.run(each(tenants, usual), 20); sum < tenants*usual-0.01 || n.full.Load() || n.window.isShort {
 				t.Errorf("5 s after the overload, %.0f batches a tick get in", sum)
 			}
 		})
@@ -131,8 +157,7 @@ func TestANodeThatIsStarvedForAWhileKeepsItsBlocksLarge(t *testing.T) {
 }
 
 func TestOneTenantsFloodCostsOthersNothing(t *testing.T) {
-	simtime.Test(t, func(t *testing.T) {
-		n := newBusyNode()
+	inBothOrders(t, func(t *testing.T, n *busyNode) {
 		offered := each(20, 3)
 		offered[0] = 3000
 		if means, _ := n.run(offered, 100); means[1] < 2.999 || means[0] > 2000 || n.refusalGap() != 0 {
@@ -142,21 +167,21 @@ func TestOneTenantsFloodCostsOthersNothing(t *testing.T) {
 }
 
 func TestNeitherOneStallNorAFewSendersQueueNarrowsTheWindow(t *testing.T) {
-	simtime.Test(t, func(t *testing.T) {
-		n := newBusyNode()
-		n.run(each(130, 5), 10)
+	inBothOrders(t, func(t *testing.T, n *busyNode) {
+		takesAll := func(when string, offered []int, ticks int) {
+			for range ticks {
+				if admitted := n.tick(offered); !slices.Equal(admitted, offered) || n.window.isShort {
+					t.Fatalf("%s, %v got in, and the window is %+v", when, admitted, n.window)
+				}
+			}
+		}
+		takesAll("at first", each(130, 5), 10)
 		time.Sleep(5 * time.Second)
 		n.lateBy = 5 * time.Second
-		n.tick(each(130, 5))
+		takesAll("in a stall", each(130, 5), 1)
 		n.lateBy = 0
-		n.tick(each(130, 5))
-		if n.window.isShort {
-			t.Error("one stall has narrowed it")
-		}
+		takesAll("after a stall", each(130, 5), 10)
 		n.lateBy = time.Second
-		n.run(each(10, 10), 100)
-		if n.window.isShort {
-			t.Error("100 senders that queue have narrowed it")
-		}
+		takesAll("while 100 senders queue", each(10, 10), 100)
 	})
 }

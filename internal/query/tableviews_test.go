@@ -102,6 +102,23 @@ func TestANewPanelOfABusyDatasetNeedsNoBuild(t *testing.T) {
 	}
 }
 
+func TestANewPanelNeedsNoBuildAfterLateRows(t *testing.T) {
+	t.Parallel()
+	s := busyStage(t, 1, 0, dataset.Change{})
+	const panel = "SELECT status, sum(bytes), max(v) FROM d WHERE service = '%s' GROUP BY 1"
+	s.untilTablesServe(fmt.Sprintf(panel, "cart"))
+	s.surge() // Summaries have none of these, which are late for the views.
+	s.eventually("the table views take the late rows in", func() bool {
+		served := s.count(tally.ServedFromTable)
+		a := s.answer(fmt.Sprintf(panel, "cart"))
+		return s.count(tally.ServedFromTable) > served && a.Stats.RowsScanned <= busyRows/4
+	})
+	served := s.count(tally.ServedFromTable)
+	if a := s.answer(fmt.Sprintf(panel, "pay")); s.count(tally.ServedFromTable) == served || a.Stats.RowsScanned > busyRows/4 {
+		t.Errorf("its first showing was not from a table view: %+v", a.Stats)
+	}
+}
+
 func TestATableViewKeepsDeletedRowsBesideItsClasses(t *testing.T) {
 	t.Parallel()
 	s := busyStage(t, 1, 0, dataset.Change{})
