@@ -152,7 +152,7 @@ func (d *driver) look(ctx context.Context, t *tenant, board workload.Dashboard, 
 	slots := make(chan struct{}, maxInFlight)
 	for due := from.Add(board.Phase); due.Before(until) && d.await(ctx, due); due = due.Add(board.Period) {
 		for _, panel := range board.Panels {
-			d.begin(t, slots, due, d.query(ctx, t, report.CrowdPanel, due, panel.At(due), panel.Range, false), report.CrowdPanel)
+			d.begin(t, slots, due, d.query(ctx, t, report.CrowdPanel, due, panel.At(due), panel.Range), report.CrowdPanel)
 		}
 	}
 }

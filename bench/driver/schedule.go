@@ -208,11 +208,12 @@ func (d *driver) erase(ctx context.Context, t *tenant) {
 // beginQuery asks a query that looks back over span (0 for all history).
 func (d *driver) beginQuery(ctx context.Context, t *tenant, class report.Class, due time.Time, q workload.Query, span time.Duration,
 	others ...report.Class) {
-	d.begin(t, t.queries, due, d.query(ctx, t, class, due, q, span, slices.ContainsFunc(others, report.Class.IsFirstShowing)), class, others...)
+	d.begin(t, t.queries, due, d.query(ctx, t, class, due, q, span, others...), class, others...)
 }
 
 // query returns the request that beginQuery makes.
-func (d *driver) query(ctx context.Context, t *tenant, class report.Class, due time.Time, q workload.Query, span time.Duration, isNew bool) func() error {
+func (d *driver) query(ctx context.Context, t *tenant, class report.Class, due time.Time, q workload.Query, span time.Duration, others ...report.Class) func() error {
+	isNew := slices.ContainsFunc(others, report.Class.IsFirstShowing)
 	volume := report.Volume{Rows: d.rowsWithin(t, span, due), FullRows: t.Rate * d.Plan.EventScale * span.Seconds()}
 	if span == 0 {
 		volume.FullRows = volume.Rows
@@ -227,10 +228,15 @@ func (d *driver) query(ctx context.Context, t *tenant, class report.Class, due t
 		ctx, cancel := context.WithTimeout(ctx, timeout+time.Second)
 		defer cancel()
 		reads, err := d.ask(ctx, t, q, timeout, queryOptions{Priority: d.priorities[class], Instalments: isNew && d.instalments})
-		if isNew && len(reads) > 0 {
-			d.recordWait(t, report.FirstBuckets, due, reads[0].Returned.Sub(due))
-		} else if isNew {
-			d.recordWait(t, report.FirstBuckets, due, report.Never)
+		first := report.Never
+		if len(reads) > 0 {
+			first = reads[0].Returned.Sub(due)
+		}
+		if isNew {
+			d.recordWait(t, report.FirstBuckets, due, first)
+		}
+		if slices.Contains(others, report.NewUnservedLong) {
+			d.recordWait(t, report.UnservedFirstBuckets, due, first)
 		}
 		if err != nil {
 			d.record(t, report.Refusal, due, nil)

@@ -36,6 +36,8 @@ const (
 	AfterDelete
 	// FirstBuckets counts the panels of first showings once more, until their first instalment or else their answer.
 	FirstBuckets
+	// UnservedFirstBuckets has those of NewUnservedLong alone, which the many quick panels would hide.
+	UnservedFirstBuckets
 	classes
 )
 
@@ -45,7 +47,7 @@ func (c Class) IsFirstShowing() bool { return NewServed <= c && c <= NewUnserved
 func (c Class) String() string {
 	return [...]string{
 		"alert", "panel<=1h", "long panel", "first-time", "first-time>1G", "ack", "delete", "generator lag", "crowd panel", "rule change", "refusal",
-		"new served", "new unserved", "new served long", "new unserved long", "after a delete", "first buckets",
+		"new served", "new unserved", "new served long", "new unserved long", "after a delete", "first buckets", "unserved buckets",
 	}[c]
 }
 

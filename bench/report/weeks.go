@@ -120,6 +120,7 @@ func (r *Result) JudgeWeeks() []Verdict {
 		judgeWait("a served long panel's first showing", waits[NewServedLong], longPanelWait),
 		w.judgeCost(fmt.Sprintf("a served long panel<=%g CPU-s", servedCPU), fmt.Sprintf("%.3g", served.CPU), served, served.CPU <= servedCPU),
 		w.judgeCost(fmt.Sprintf("an unserved dashboard<=%g ns a row", 1e9*unservedCPUPerRow), unserved.perRow(), unserved, unserved.CPU <= unservedCPUPerRow),
+		judgeWait("an unserved long panel's first buckets", waits[UnservedFirstBuckets], firstBucketsWait),
 		judgeWait("a new panel's first buckets", waits[FirstBuckets], firstBucketsWait),
 		w.judgeCost(fmt.Sprintf("a lone delete<=%g ns and %g bytes a row", 1e9*deleteCPUPerRow, deleteBytesPerRow), search.perRow(), search,
 			search.CPU <= deleteCPUPerRow && search.Bytes <= deleteBytesPerRow),

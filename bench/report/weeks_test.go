@@ -1,8 +1,10 @@
 package report
 
 import (
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/lanternwatch/shardlog/bench/cluster"
 )
@@ -32,6 +34,19 @@ func TestAProjectionGoesByTheSlopes(t *testing.T) {
 	}
 	if _, err := ProjectWeeks([]*Result{weeksRun(1e9), weeksRun(1e9)}); err == nil {
 		t.Error("equal histories gave a slope")
+	}
+}
+
+func TestQuickPanelsDoNotHideAnUnservedOnesFirstBuckets(t *testing.T) {
+	r := weeksRun(1e9)
+	waits := &r.Seconds[1].Waits
+	for range 1000 {
+		waits[FirstBuckets][0].Add(time.Millisecond)
+	}
+	waits[FirstBuckets][0].Add(5 * time.Second)
+	waits[UnservedFirstBuckets][0].Add(5 * time.Second)
+	if verdicts := r.JudgeWeeks(); !slices.ContainsFunc(verdicts, func(v Verdict) bool { return v.Status == Missed && strings.Contains(v.Limit, "first buckets") }) {
+		t.Errorf("got %+v", verdicts)
 	}
 }
 
