@@ -17,7 +17,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [KFF1](kff1-keep-firing-for-began-again.md) | `keep_firing_for` began again when its rule moved, in no release | wrong answer | fixed |
 | [ROW1](row1-a-table-tested-for-null.md) | `LEFT JOIN b … WHERE b IS NULL` kept every row | wrong answer | fixed |
 | [CUT1](cut1-a-shortened-segment-drops-damaged-copies.md) | A restart drops the damaged copies in a shortened segment | lost data | fixed |
-| [OPN1](opn1-an-open-segment-drops-damaged-copies.md) | A start after a kill drops the damaged copies in an open segment | lost data | fixed |
+| [OPN1](opn1-an-open-segment-drops-damaged-copies.md) | A start after a kill drops the damaged copies in an open segment | lost data | open |
 | [DIA1](dia1-a-repeat-in-a-later-dialect.md) | A repeat by positions was read in a later dialect | lost data | fixed |
 | [DIA2](dia2-members-of-an-event-as-json.md) | `to_jsonb(t)->'u'->>'id'` was NULL, with no warning | wrong answer | fixed |
 | [DIA3](dia3-difference-from-a-time-read-back.md) | `time - $1 > interval '0'` holds for the time that was just read | wrong answer | fixed |
