@@ -153,11 +153,12 @@ func TestATableViewIsDroppedOnceAQueryOfItPanics(t *testing.T) {
 	})
 	const recent = "SELECT status, sum(bytes) FROM d WHERE time > now() - interval '10 minutes' GROUP BY 1"
 	s.untilTablesServe(recent)
-	// No view reaches back so far, so the query reads these itself.
-	s.send(events(1000, s.clock.Load()-3*3600*second))
-	s.settle(s.layout.Home(s.id))
-	s.untilTablesServe(recent)
 	s.eventually("a query panics", func() bool {
+		// No view reaches back so far, so the query reads these itself. Each try has new ones, since a cached block is not fetched.
+		panics.Store(false)
+		s.send(events(1000, s.clock.Load()-3*3600*second))
+		s.settle(s.layout.Home(s.id))
+		s.untilTablesServe(recent)
 		panics.Store(true)
 		_, err := s.try(Request{SQL: "SELECT service, max(v) FROM d GROUP BY 1"})
 		return err != nil
