@@ -201,7 +201,7 @@ type Backup struct {
 }
 
 // AuditRestored asks a cluster that was restored from a backup for all that it holds. The replies are
-// recorded as answers of the original, given at the backup's positions while it was taken.
+// recorded as answers of the original, given at the backup's positions while it was taken. Each keeps its own now().
 // Datasets that expire are left out, since their retention goes on.
 func (d *Driver) AuditRestored(restored Node, b Backup) {
 	for _, l := range d.lanes {
@@ -230,7 +230,6 @@ func (d *Driver) AuditRestored(restored Node, b Backup) {
 				for shard := range op.Answer.Positions {
 					op.Answer.Positions[shard] = b.Positions[shard]
 				}
-				op.Answer.Now = b.Sent.Time()
 			}
 			d.record.Add(&op)
 		}
