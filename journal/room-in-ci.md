@@ -40,3 +40,10 @@ The rest is flat. No other part of the product has over 6% of the lane, and TLS,
 ## A run that showed nothing
 
 The lane `faults` was given five cores, where it has eight, and later nine, while the machine's load average was near 200 and the hypervisor took processors. Each repair took 16 to 83 s, where it usually takes a few, and I stopped the run after 13 faults without a verdict. For 50 s each on those nine cores, a6f719d5 and 76604a7c were equally slow: the median write took 0.3 to 0.6 s on both, and the median read up to 0.4 and 0.5 s. So that points to the machine.
+
+## Two tests that were wrong
+
+A whole run of CI on 81aeed14 failed twice, and a model that wrote neither change found both new forms as strict.
+
+- `TestATableViewIsDroppedOnceAQueryOfItPanics` raised its panic in a fetch, and so could never raise it once the block was cached. Each try now has new events. It passed 20 times under the race detector, and still fails without the product's change.
+- The checker judged a restored cluster's answers at the backup's time, though they were given minutes later. That mattered once two of its rules had windows within their aggregates. Each answer now keeps its own `now()`, and the lane's command then passed. Nothing bounds that `now()` yet.
