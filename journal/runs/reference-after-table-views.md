@@ -39,3 +39,20 @@ No answer was wrong, in all totals, over 18,000 positions and the rows of 70 to 
 | New | 60, 38, 98, 69, 92, 75 | 72% | 1 s |
 
 Alerts' p99 was 0.6 s or more in every 10 s. The runs were stopped 15 s after their load, before the oracle had finished, so **no answer was checked.** [The causes that were found](../fleet-collapse.md) include some that were mended after this build.
+
+## Table views alone, off against on
+
+This is 81aeed14 with and without `KeepsTables`. To save time, `whale` at 450,000 events/s and `steady` at 700,000 ran side by side on eight cores each, with 80 s of warm-up. That was a mistake: **a timeout of 290 s cut off all six `whale` runs and one `steady`** before their reports and checks.
+
+| | Off | On |
+| --- | --- | --- |
+| `steady`, events per CPU-second | cut off, 237k, 236k | 232k, 225k, 206k |
+| Its query nodes, µs | cut off, 1.43, 1.36 | 1.37, 1.41, 1.62 |
+| Its panels' p99, ms | cut off, 33, 31 | 33, 37, 39 |
+| The least share that it answered in the warm-up, % | 76, 99.3, 98.6 | 100, 100, 97.3 |
+| The same for `whale` | 63, 100, 100 | 86, 89, 86 |
+| How long `whale` refused queries, s | 10, 0, 0 | 40, 30, 50 |
+
+The five `steady` runs that finished held every limit, with no wrong answer in a short check.
+
+**Table views cost `steady` about 5%, and make `whale`'s cold start refuse queries for half a minute or more.** What they gain for a new dashboard afterwards has been seen only [on crowded cores](../table-views.md). They stay on for that gain, until a whole `whale` has been run both ways. Building them after the panels' own views is the thing to try.
