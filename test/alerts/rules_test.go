@@ -134,8 +134,10 @@ func holdsFor(t *testing.T, _ *harness.Cluster, me tenant) {
 }
 
 func unusableAnswers(t *testing.T, c *harness.Cluster, me tenant) {
-	_, err := c.Admin().PutTenant(t.Context(), me.name, client.Limits{"alerts_per_rule": 2})
+	// A change takes a moment to reach every node, so this tenant has its limit from the start.
+	_, err := c.Admin().PutTenant(t.Context(), "two_alerts", client.Limits{"alerts_per_rule": 2})
 	me.must(err)
+	me = newTenant(t, c, "two_alerts")
 	startFiring := func(rule string) *receiver {
 		hook := newReceiver(t)
 		me.add("a", 1)

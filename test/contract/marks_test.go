@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/parquet-go/parquet-go"
 
@@ -38,6 +39,7 @@ func TestMarksAreHiddenAndOutlastCompactionAndARestore(t *testing.T) {
 	me.as(c.AdminToken).call("PUT", "/v1/tenants/acme", `{"field_names": 1}`).ok()
 	api := c.Client(me.token)
 	me.shipTimed(0, 1)
+	began := time.Now()
 	start, err := api.Tail(t.Context(), "events", client.Tail{})
 	if err != nil {
 		t.Fatal(err)
@@ -61,8 +63,13 @@ func TestMarksAreHiddenAndOutlastCompactionAndARestore(t *testing.T) {
 	}
 	var tailed map[string]any
 	page, err := api.Tail(t.Context(), "events", client.Tail{Cursor: start.Cursor})
+	// With --hurry a tail's events are kept for 12 s. A later one is told what it has missed, and begins again.
+	if err == nil && len(page.Events) == 0 && page.Missed == 100 && time.Since(began) > 12*time.Second {
+		me.shipTimed(101, 102)
+		page, err = api.Tail(t.Context(), "events", client.Tail{Cursor: page.Cursor})
+	}
 	if err != nil || len(page.Events) == 0 || json.Unmarshal(page.Events[0], &tailed) != nil || len(tailed) != 2 {
-		t.Errorf("the tail begins with %v: %v", tailed, err)
+		t.Errorf("the tail begins with %v, and missed %d: %v", tailed, page.Missed, err)
 	}
 	var file bytes.Buffer
 	_, err = api.Export(t.Context(), "events", "", func() (io.Writer, error) { file.Reset(); return &file, nil })
