@@ -47,3 +47,11 @@ A whole run of CI on 81aeed14 failed twice, and a model that wrote neither chang
 
 - `TestATableViewIsDroppedOnceAQueryOfItPanics` raised its panic in a fetch, and so could never raise it once the block was cached. Each try now has new events. It passed 20 times under the race detector, and still fails without the product's change.
 - The checker judged a restored cluster's answers at the backup's time, though they were given minutes later. That mattered once two of its rules had windows within their aggregates. Each answer now keeps its own `now()`, and the lane's command then passed. Nothing bounds that `now()` yet.
+
+## A run on stolen processors
+
+A whole run on e925f319 failed three tests in `race-cluster`. For about six minutes the nodes' logs had stalls of up to a second, which they put down to the hypervisor, and test/contract took 876 s where it had taken 423.
+
+- `TestHostileClients/bombs` got 503 "log unavailable" for a batch of 64 MiB. It is unchanged, and was not traced further.
+- `TestMarksAreHiddenAndOutlastCompactionAndARestore` got an empty page from a tail. With `--hurry` a tail's events are kept for 12 s. A pause of 50 s gave the same empty page, with `missed` at 100, which is what the manual promises. Such a tail must now report exactly that, and then pass the same check on a new event.
+- `TestHealthyCluster/unusable` saw three alerts under a limit of two, and then the rule went `unknown` for that limit. The limit had been set a moment before, and a change takes a moment to reach a node. The tenant now has it from its creation.
