@@ -22,7 +22,7 @@ const (
 )
 
 // Limits bound what a tenant may make the cluster keep or compute. The keys are
-// the names in docs/quotas.md. In a change, zero restores a limit's default.
+// the names in docs/operations/quotas.md. In a change, zero restores a limit's default.
 type Limits map[string]int64
 
 // Tenant owns datasets and tokens.

@@ -414,6 +414,10 @@ func parseError(resp *http.Response, body []byte) *Error {
 	var reply struct{ Error Error }
 	if json.Unmarshal(body, &reply) != nil || reply.Error.Code == "" {
 		reply.Error = Error{Code: "http", Message: resp.Status} // from a load balancer, say
+		var ofPrometheus struct{ ErrorType, Error string }
+		if json.Unmarshal(body, &ofPrometheus) == nil && ofPrometheus.ErrorType != "" {
+			reply.Error = Error{Code: ofPrometheus.ErrorType, Message: ofPrometheus.Error}
+		}
 		if bytes.Contains(body, []byte("to an HTTPS server")) {
 			reply.Error.Message = "this address speaks TLS: use https://"
 		}

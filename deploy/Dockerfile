@@ -1,6 +1,6 @@
 # From the repository's root:  docker build -f deploy/Dockerfile -t shardlog .
 # One machine:                 docker run -p 127.0.0.1:7400:7400 -v shardlog:/var/lib/shardlog shardlog
-#   A call from outside the container is not on its loopback, so /metrics needs a token (docs/access.md).
+#   A call from outside the container is not on its loopback, so /metrics needs a token (docs/operations/access.md).
 FROM golang:1.26-bookworm AS build
 WORKDIR /src
 COPY go.mod go.sum ./

@@ -18,6 +18,7 @@ These are one story, oldest first.
 | [The flow](flow.md) | Keep the rows of alerts' windows in memory. Fold each pane once, and let it owe late rows. | Stands. |
 | [An event's cost on query nodes](flow-cost.md) | Number many-valued fields once, in the node's dictionary, and let the heap's goal fall slowly. | Stands. |
 | [The steady cost of query nodes](steady-cost.md) | Don't read open segments again for a new field, backfill beside the maintainer, and search the dictionary by buckets. | Stands. The goal is **missed**. |
+| [Why query nodes had become dearer](cold-start-cost.md) | Keep table views only on demand, send no instalments while builds are short of processors, and save fewer slices. | Stands. |
 | [Several windows in one query](bands.md) | Cut the window into bands, each of which gets a view. | Stands. |
 | [Saved slices](saved-slices.md) | Save the results of long windows by lists of blocks, so that a restart scans little. | Stands. |
 | [The cost of queries](query-cost.md) | Keep a backfilled dataset narrow, and merge quiet panes once. Larger groups of shards lost. | Stands. |
@@ -48,6 +49,7 @@ These are one story, oldest first.
 | [Partial answers without the home shard](partial-answers-without-the-home-shard.md) | A survey of all other shards stands in for the home's reply. | Stands. |
 | [Polls of rules](rule-polls.md) | Only seven nodes read a shard's rules, and willingness rests on finished work. | Stands. |
 | [Targets that may not know](targets-that-may-not-know.md) | Mark what holds as untold, and resolve a silent node's notices blindly. | Stands. |
+| [Named targets and `apply`](as-code.md) | One record retargets all of a name's rules. Settings change in two steps, around the rules that need them. | Stands. |
 | [Templates in rules](alert-templates.md) | Use Prometheus's package, behind a rewrite and a budget. | Stands. |
 
 ## SQL and clients
@@ -84,6 +86,7 @@ These are one story, oldest first.
 | [TLS and the first page](tls-and-the-page.md) | One certificate for each machine. A page without libraries. | TLS stands. The page was **replaced** by the next. |
 | [The web page](the-page.md) | Libraries under the same content policy. Series are cut on the server. | Stands. |
 | [Right figures on the page](right-figures-on-the-page.md) | A grammar for searches, one copy of each question, an age on every live value, and revisions for edits. | Stands. |
+| [Comparing and sizing](comparing-and-sizing.md) | An earlier period is the same query asked again. Bytes by field come from a priority sample of headers. | Stands. |
 | [Planning again](planning-again.md) | Plan a query again when a field's values call for it. | Stands. |
 | [Only what was shown](only-what-was-shown.md) | A load gives only the answer to its present inputs, and every change names the version on the screen. | Stands. |
 | [Parquet page by page](parquet-pages.md) | Walk the pages, and use parquet-go only for encodings and codecs. | Stands. |
@@ -105,6 +108,7 @@ These are one story, oldest first.
 | [Joining batches](joining-batches.md) | Hold batches only if their senders are on timers, and forward them to one node. | Its probe is replaced by the next. |
 | [One tick](one-tick.md) | Small batches leave together on a tick, load never changes a route, and an overloaded node has its tenants take turns. | Its turns are replaced by the next. |
 | [Why `fleet` collapsed](fleet-collapse.md) | Bound the batches in progress and not their rate, skip ticks when behind, and serve small batches at the door. | Stands. |
+| [Taking the cost back](taking-cost-back.md) | Reuse a blob node's cache, let the door take first requests in an overload, and move no log while logs are founded. Profile-guided optimization lost again. | Stands. The bars are missed. |
 | [Receipts, once](receipts-once.md) | Write each receipt once, into files that checkpoints share. | Stands. |
 | [Upkeep in a fleet](fleet-upkeep.md) | Let heartbeats pass clients, and share calls and wake-ups among shards. | Stands. The burst is missed. |
 | [The write path's cost](write-path-cost.md) | Share wake-ups and fsyncs, merge an event only once, and keep no idle processors. | Stands. |
@@ -118,6 +122,7 @@ These are one story, oldest first.
 | [Block pages](block-pages.md) | Packed integers with patches, in pages that can be read alone. | Stands. |
 | [Stored formats](stored-formats.md) | Pin formats by fixtures that are never rewritten. | Stands. |
 | [Hand-written parts](hand-written-parts.md) | Keep our own RPC layer, codecs and sets of ids, measured against gRPC, protobuf and Roaring. | Stands. |
+| [A budget for hedges](hedge-budget.md) | Reads of blobs are hedged only out of a budget, and no node is left alone while all are slow. | Stands. |
 | [Slow peers](slow-peers.md) | Eject a blob node or a gatherer that answers but is slow, for longer each time. | Stands. |
 | [Marks](marks.md) | Each row carries what identifies it. Claims and receipts are a cache, and doubt means looking in the blocks. | Stands. |
 | [Tombstones](tombstones.md) | The marks of deleted rows live in blobs for a key window, and lookups read them. | Stands. |
@@ -131,7 +136,7 @@ These are one story, oldest first.
 | [Deletion vectors](deletion-vectors.md) | Search for a delete's rows once, and save them. | Stands. |
 | [Keeping summaries](keeping-summaries.md) | The shard carries each summary's list of blocks through compaction, and deleted rows are saved beside it. | Stands. |
 | [Answering from summaries](summaries.md) | Keep a table for each set of fields that is in use, and read it with the engine. | Stands. |
-| [Table views](table-views.md) | Query nodes keep a busy dataset's tables as views, so a new panel scans no recent rows. | Stands. |
+| [Table views](table-views.md) | Query nodes keep a busy dataset's tables as views, so a new panel scans no recent rows. | Stands, but [only while new panels keep coming](cold-start-cost.md). |
 | [What summaries cost compactors](compactors-with-summaries.md) | Sets share a pass, a table's own keys are numbered as one, and old history for wishes is paced. | Stands. |
 | [What a delete costs beside summaries](deletes-beside-summaries.md) | Regroup from the first delete, and fetch a delete's rows once. | Stands. |
 | [Regrouping](regrouping.md) | Part closed hours by a hash of the field that deletes name, where that will pay. | Stands. |
@@ -204,6 +209,7 @@ These are one story, oldest first.
 | [The checker](checker.md) | Record what clients see under faults, and judge it against the contract. | Stands. |
 | [Tests that fail by chance](tests-that-fail-by-chance.md) | Repeat tests under load, and mend the cause. Never retry a test. | Stands. |
 | [Room in CI](room-in-ci.md) | Measure how near each test comes to its deadline, and mend the product behind the nearest. | Stands. |
+| [A newcomer's reading](a-newcomers-reading.md) | Mend the manual where a model that was new to the code got lost. | Stands. |
 | [Half-alive nodes](half-alive-nodes.md) | A health check takes the path of the work, and a node that can't work yields to a peer that can. | Stands. |
 
 ## Past runs
@@ -215,9 +221,15 @@ These are one story, oldest first.
 | [The check after the first redesigns](runs/check-after-the-first-redesigns.md) | An independent check of marks, repeats by position, rules and views, under faults |
 | [The check of ticks, summaries and metrics](runs/check-of-ticks-summaries-and-metrics.md) | An independent check of those, of receipt files and tombstones, and of an upgrade from c1638c7 |
 | [The check of witnesses, table views and shared scans](runs/check-of-witnesses-table-views-and-shared-scans.md) | An independent reading of those, and a record of clients under faults and partitions |
+| [The check at the end of the round](runs/check-at-the-end-of-the-round.md) | An independent record of clients under power cuts, damage and upgrades, with the scenarios, 300 processes and the scripts of earlier bugs |
+| [The check of rare paths](runs/check-of-rare-paths.md) | Six default paths under the fault checker, each with a planted bug |
 | [Reference runs after table views](runs/reference-after-table-views.md) | Old and new builds in turn. `steady` is dearer than c1638c7, and half of `fleet` swings |
+| [Reference runs after the cheaper cold start](runs/reference-after-cold-start.md) | `steady` costs about what c1638c7 does. The new build's runs of `whale` were cut off |
 | [Metrics beside Prometheus](runs/metrics-beside-prometheus.md) | Three runs each beside two Prometheuses, what limits them, and a thousand rules |
 | [Reference runs after ticks and summaries](runs/reference-after-ticks-and-summaries.md) | Old and new builds in turn. Half of `fleet` still collapses, and `whale` misses its limits |
+| [`weeks`](runs/weeks-of-history.md) | What history costs at several lengths |
+| [Levelling off](runs/levelling-off.md) | Eighteen hosts past their capacity, with and without a budget for hedges |
+| [The whole `fleet`](runs/the-whole-fleet.md) | 3,000 tenants on 512 processes and 26 cores, under load |
 | [Where the time goes](runs/where-the-time-goes.md) | 20M and 40M events/s on 512 cores, beside the machines' limit, and what to change |
 | [On real machines](runs/scaling.md) | 18 to 1,020 cores, and up to 40M events/s |
 | [Zones](zones.md) | One rule keeps a zone to a minority, dead or alive. `plan` takes many shards. | Stands. |
@@ -233,3 +245,4 @@ These are one story, oldest first.
 | [Faults on real machines](runs/faults-on-real-machines.md) | 5.6M events/s on 72 cores through a hung disk, a cut zone, an upgrade and a loss of power |
 | [Three zones on real machines](runs/zones-on-real-machines.md) | 5.6M events/s on 72 cores, a lost zone and a rolling upgrade |
 | [A review of summaries, receipts and ticks](runs/review-of-summaries-receipts-and-ticks.md) | An independent reading of those, of tombstones and samples, and of the changed tests |
+| [A review of the last changes](runs/review-of-the-last-changes.md) | A model's reading and trial of doubtful copies, `apply`, named targets, comparisons and the changed tests |

@@ -1,7 +1,7 @@
 # Alert rules without a coordinator
 
 **Problem.** Hundreds of thousands of rules must each be evaluated by some node, and each change recorded once, while nodes crash, pause and are cut off. Most evaluations change nothing.
-[The manual](../docs/architecture.md#alerts-admission-and-rollbacks) says what was built.
+[The manual](../docs/internals/architecture.md#alerts-admission-and-rollbacks) says what was built.
 
 ## Where rules live
 

@@ -22,7 +22,7 @@ them who is calling. A cut holds bytes back and delivers them on healing, as TCP
   it passed, but that only hid the weakness: an overloaded query node answered almost nothing. b2b97ba makes it refuse some queries instead, and e8a6b7c
   gave the test its workload back.
 
-**A wrong guess.** I expected the faults to find lost or doubled events. They found none; see [the results](../docs/testing.md).
+**A wrong guess.** I expected the faults to find lost or doubled events. They found none; see [the results](../docs/internals/testing.md).
 
 ## The scrub that was not late
 

@@ -86,4 +86,4 @@ The whole was not run under load, since its generators need about eight cores. N
 
 ## Checks
 
-`write-flood` now floods two tenants, and CI requires `ingest_door_batches_total` and `ingest_paced_refusals_total`. The checker caught a bug planted in each path: a batch at the door that loses its key, and a paced refusal whose batch is saved. The narrowed window and the skipped tick only change a bound and a wait on paths that it goes through. It does not reach them, and simulations on a virtual clock do.
+`write-flood` now floods two tenants, and CI requires `ingest_door_batches_total` and `ingest_paced_refusals_total`. The checker caught a bug planted in each path: a batch at the door that loses its key, and a paced refusal whose batch is saved. The narrowed window and the skipped tick only change a bound and a wait on paths that it goes through. It did not reach them then. [A later check](runs/check-of-rare-paths.md) does.

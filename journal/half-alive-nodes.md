@@ -54,3 +54,13 @@ It also found that a host which cannot reach a webhook kept its rules' changes f
 **A check that was wrong.** The judge failed any end of a notice that no webhook had got. A host that was cut off for 80 s can't know whether its notice arrived, and must end it. That is now allowed just after a cut of over a minute. The first excuse was wider, and [a review](runs/review-of-the-first-redesigns.md#two-changes-that-followed-a-failure) narrowed it.
 
 **Result.** One run of all 30 faults with the default timers, seed 2, passed with 43,076 answers compared. The last failed call began 4.8 s into its fault, the slowest alert took 4.2 s, and every node was whole 2.6 s after a healing.
+
+## Two more runs of all faults
+
+Both had five cores of a busy machine, where CI gives the checker 16, so both had less load than `--rate 1000`. A first try with `--rate 300` alone filled those cores, and was stopped after 12 faults.
+
+- `check hosts --rate 300 --watch-rate 100 --ease 2 --no-hurry --seed 7041` passed all 30 faults, just before efde559b and with its changes. It compared 44,619 answers. The slowest call that had to succeed was a tenant's drop, at 4.1 s. The latest alert had 2.9 s of its 6 to spare, and every node was whole 2.7 s after a healing.
+- `check hosts --rate 500 --watch-rate 100 --ease 2 --seed 7042`, on 131040f4, has no verdict, and would have failed `available`. During the 17th fault most writes began to time out on all three hosts, and still did ten minutes later, when I stopped it. The one disk under all three was saturated, and the six processes that moved the most bytes were of other clusters. A synced write of 4 kB outside the run took 0.5 s, and each write to a loop device 0.3 s. The blob nodes' threads waited in reads and writes. They still said that they were ready, while the ingest node that was asked said that it was degraded. A minute after the run had stopped, such a write took under 1 ms. So its own retries may have kept the disk full, and that was not ruled out.
+
+The five faults of CI's lane then passed on 9cdba96c with the second run's load and seed 1. The latest alert had 4.8 s to spare.
+A run of the 13 faults from the 17th on stalled too, during its tenth, soon after other clusters had started on the machine. The median write had taken 0.15 s until then. That run met its time limit without a verdict, and its stall was not traced. So with hurried timers, the 30 faults have not passed in one run.

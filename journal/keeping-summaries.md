@@ -1,7 +1,7 @@
 # Keeping summaries
 
 **Problem.** A new dashboard scanned every row of its window. Small exact tables can answer most panels, but only while they stand for exactly the rows that a snapshot has. Blocks are merged, erased and regrouped, 2% of events are late, and a large tenant deletes a user every minute.
-This page is about how summaries stay right and what that costs. [The manual](../docs/upkeep.md#summaries) has the rules as they stand.
+This page is about how summaries stay right and what that costs. [The manual](../docs/internals/upkeep.md#summaries) has the rules as they stand.
 
 ## What a summary is of
 

@@ -23,7 +23,7 @@ node. A mark's verdict has the digest. At first (dbf72b6) the checkpoint record 
 digest in the record may be the wrong one, and then every good replica would halt on a committed record, again after each restart. But a model's review showed what
 an alarm leaves open: the odd replica can be or become the sequencer, whose verdicts alone reach writers and readers, and it would count repeats until a person
 came. Only a majority can tell who is odd, and only the log can ask one. So the log now compares a running hash of all verdicts, which covers the catalog and the
-control log too, and rebuilds the minority ([log.md](../docs/log.md#replicas-that-disagree)). Holding each reply until a follower had applied the record
+control log too, and rebuilds the minority ([log.md](../docs/internals/log.md#replicas-that-disagree)). Holding each reply until a follower had applied the record
 would close the last gap, at a second round trip for every append. I did not build that.
 
 **UUIDv7 keys.** A key may be five minutes in the future. If it were forgotten one window after its

@@ -73,7 +73,7 @@ So that shard answers no question and takes no batch until `recover` has run a r
    While a shard that has had a loss still lacks a block, its orphans are not collected, since one of them may have that block's events.
 2. Give all of a dataset's shards the latest settings and width that any has, and put every shard with blocks in the read set.
 3. Drop the receipts of lost batches, and copy the others to the shards that now own their keys. List datasets that a directory shard has lost. From now on, refuse copies of the deletes that a home has lost.
-4. Begin [a new epoch](../docs/recovery.md#sending-lost-calls-again) in every shard, and put a collection hold on the eras of the lost records' blobs.
+4. Begin [a new epoch](../docs/operations/recovery.md#sending-lost-calls-again) in every shard, and put a collection hold on the eras of the lost records' blobs.
 5. Resume the shards, those with a loss last. A round that is cut short is simply run again, and voids the records of the one before.
 
 A node refuses orders that were planned for an earlier run of it, and refuses a restart if its clock is a minute ahead of the planner's, since a sole voter stamps by its own clock.

@@ -49,7 +49,7 @@ Seven bugs are planted in the pledge's rules, and each is caught. On real proces
 
 ## Why a pledge is safe
 
-B has pledged to A while C is away. "Step 2" is that of [a replica's start](../docs/log.md#old-disks). Step 2 exists so that a new run of B learns a catch-up target at or after every entry that B helped to commit, and an epoch at or above every one whose sequencer B helped to elect.
+B has pledged to A while C is away. "Step 2" is that of [a replica's start](../docs/internals/log.md#old-disks). Step 2 exists so that a new run of B learns a catch-up target at or after every entry that B helped to commit, and an epoch at or above every one whose sequencer B helped to elect.
 
 1. *Before the pledge.* B pledges only once it has recovered, so its log and epoch then cover all that it and its earlier runs have done, acknowledgements still in flight to C included. The pledge holds both.
 2. *After it.* Every majority that B is part of includes A. A has not restarted, or it would hold no pledge, and it reports only once it has recovered. So its own log and epoch cover all of that.

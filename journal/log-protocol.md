@@ -1,7 +1,7 @@
 # The log's protocol
 
 **Problem.** 16,384 ordered logs on a few nodes, each safe while a majority of its replicas survives, cheap when idle, and able to say
-"what is committed now?" on every query without trusting a clock. [docs/log.md](../docs/log.md) describes the result. These choices were
+"what is committed now?" on every query without trusting a clock. [docs/log.md](../docs/internals/log.md) describes the result. These choices were
 made by argument and tested by simulation; the rivals were not built.
 
 **From LogDevice** we took a sequencer with an epoch, a successor that closes the old epochs with a record of its own before it releases

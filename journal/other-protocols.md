@@ -1,6 +1,6 @@
 # OTLP in, PostgreSQL out
 
-Since then, [quoted literals](quoted-literals-and-dialects.md) have replaced the rules for parameters, and [the catalog](../docs/postgres.md#the-system-catalog) has become real tables.
+Since then, [quoted literals](quoted-literals-and-dialects.md) have replaced the rules for parameters, and [the catalog](../docs/reference/postgres.md#the-system-catalog) has become real tables.
 
 Both are adapters: one ends in `ingest.Node.Ingest`, the other in `query.Node.Query`. All figures are from a shared, overloaded machine.
 

@@ -18,6 +18,6 @@ A histogram repeats its labels for each bucket, so a small request can unfold wi
 
 Collector 0.165 (built from its modules) had the receivers `hostmetrics` and `otlp`, the latter fed by an auto-instrumented Node service. It exported at once to Prometheus 3.15 and to Shardlog in protobuf, JSON and gRPC, with the exporters' defaults. **All 240 series and 825 samples were equal in all three.**
 
-The Node SDK (`sdk-node` 0.223) also exported directly, with the two variables of [the manual](../docs/otlp.md). It logged no error, and 101 series arrived. Its detectors for clouds were off, since they call metadata addresses.
+The Node SDK (`sdk-node` 0.223) also exported directly, with the two variables of [the manual](../docs/reference/otlp.md). It logged no error, and 101 series arrived. Its detectors for clouds were off, since they call metadata addresses.
 
 CI has the Go SDK over HTTP and gRPC, and the fault checker sends JSON.

@@ -1,7 +1,7 @@
 # Placing shards by host and by load
 
 **Problem.** At 20M events/s a few of 64 machines were full while the median had a third to spare, and `bench/fleet balance` put the busiest at 1.7 times the mean.
-And each role hashed its own names, so a block was written on one machine, compacted on a second and queried on a third. [docs/placement.md](../docs/placement.md) says what was built.
+And each role hashed its own names, so a block was written on one machine, compacted on a second and queried on a third. [docs/placement.md](../docs/internals/placement.md) says what was built.
 
 ## Options
 

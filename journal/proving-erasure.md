@@ -19,7 +19,7 @@ None of these was timed.
 
 The listing finds a copy on a node that missed its deletion, and uploads that never committed, of any age. It costs little beside the pass, which has just read every block of the dataset. A node keeps 4 more bytes for each dead object.
 
-The price: while a blob node is away no delete leaves the list, so their text stays, and counts against `pending_delete_bytes` ([KN36](bugs/kn36-deletes-pile-up.md)). Garbage is still collected. Blocks that an accepted loss gave up are [held](../docs/operations.md) regardless, like a backup.
+The price: while a blob node is away no delete leaves the list, so their text stays, and counts against `pending_delete_bytes` ([KN36](bugs/kn36-deletes-pile-up.md)). Garbage is still collected. Blocks that an accepted loss gave up are [held](../docs/operations/cluster.md) regardless, like a backup.
 
 ## Uploads that turn up late
 

@@ -57,4 +57,4 @@ and so answer over long values where they were refused.
 | 1 | version 0.1.0 | Nothing is refused for differing. A string cast to `date` is first moved to UTC. A literal with a point is a float64. A quoted literal in `coalesce` beside a field is a string. `ILIKE` takes `ı` for `i`. `'5:30.5'` is in hours. |
 | 2 | builds just after 0.1.0 | Arithmetic rounds to float64 where digits are lost. An integer is not rounded where it meets a `double precision`, unless one of the two is a constant past 2^53 and they are compared. |
 | 3 | builds up to ab18a17 | A `numeric` is a float64, and is computed again with all digits where that may decide. A quotient of integers is not rounded. Literals and integer arithmetic round to float64 past int64. |
-| 4 | later builds | [The manual](../docs/sql.md). |
+| 4 | later builds | [The manual](../docs/reference/sql.md). |

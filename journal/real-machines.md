@@ -89,4 +89,4 @@ and a p99 allows for 1% of the requests. Shards move off such a machine, but its
 
 **Wrong guess: that there would be a second run.** Starting 190 machines took 7.5 minutes and cost nearly as much as the ten minutes of load. So the run was not repeated after its findings, and it does not say how many cores would hold every limit.
 
-**Not built:** clients and sequencers that leave a slow machine within seconds. The stalls of the earlier runs are still not explained. Each process now keeps a [flight recording](../docs/operations.md#when-a-node-stalls), so the next one leaves evidence.
+**Not built:** clients and sequencers that leave a slow machine within seconds. The stalls of the earlier runs are still not explained. Each process now keeps a [flight recording](../docs/operations/cluster.md#when-a-node-stalls), so the next one leaves evidence.

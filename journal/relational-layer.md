@@ -1,7 +1,7 @@
 # Joins, subqueries and windows above the engine
 
 Of 624 public dashboard queries we accepted 168. After JSON operators, what blocked the rest was `WITH`, subqueries, windows and joins.
-The engine was to stay as it is, so they needed a layer that works on its results. [docs/composite.md](../docs/composite.md) says what that does.
+The engine was to stay as it is, so they needed a layer that works on its results. [docs/composite.md](../docs/reference/composite.md) says what that does.
 
 ## DuckDB, or our own
 

@@ -1,6 +1,6 @@
 # Relieving a full host
 
-**Problem.** At 40M events/s, [ten full hosts held two thirds of the waiting queries](runs/where-the-time-goes.md), while the cluster had 138 idle cores. Most had a fifth to a half of their time stolen. That moves about: on twelve hosts, one went from 22% stolen to none within a minute, and another from 20% to 43%. A shard's move takes a minute to decide and 75 s to make, so it comes too late. A node calls itself [slow](../docs/operations.md) only when it loses half of its time in long stalls.
+**Problem.** At 40M events/s, [ten full hosts held two thirds of the waiting queries](runs/where-the-time-goes.md), while the cluster had 138 idle cores. Most had a fifth to a half of their time stolen. That moves about: on twelve hosts, one went from 22% stolen to none within a minute, and another from 20% to 43%. A shard's move takes a minute to decide and 75 s to make, so it comes too late. A node calls itself [slow](../docs/operations/cluster.md) only when it loses half of its time in long stalls.
 
 ## Options
 

@@ -46,12 +46,20 @@ The lane `faults` was given five cores, where it has eight, and later nine, whil
 A whole run of CI on 81aeed14 failed twice, and a model that wrote neither change found both new forms as strict.
 
 - `TestATableViewIsDroppedOnceAQueryOfItPanics` raised its panic in a fetch, and so could never raise it once the block was cached. Each try now has new events. It passed 20 times under the race detector, and still fails without the product's change.
-- The checker judged a restored cluster's answers at the backup's time, though they were given minutes later. That mattered once two of its rules had windows within their aggregates. Each answer now keeps its own `now()`, and the lane's command then passed. Nothing bounds that `now()` yet.
+- The checker judged a restored cluster's answers at the backup's time, though they were given minutes later. That mattered once two of its rules had windows within their aggregates. Each answer now keeps its own `now()`, and the lane's command then passed. [A later check](runs/check-of-rare-paths.md) bounds that `now()` by its call.
 
 ## A run on stolen processors
 
 A whole run on e925f319 failed three tests in `race-cluster`. For about six minutes the nodes' logs had stalls of up to a second, which they put down to the hypervisor, and test/contract took 876 s where it had taken 423.
 
-- `TestHostileClients/bombs` got 503 "log unavailable" for a batch of 64 MiB. It is unchanged, and was not traced further.
+- `TestHostileClients/bombs` got 503 "log unavailable" for a batch of 64 MiB. It is unchanged, and the cause is [SIK1](bugs/sik1-a-slow-parse-used-up-the-logs-time.md).
 - `TestMarksAreHiddenAndOutlastCompactionAndARestore` got an empty page from a tail. With `--hurry` a tail's events are kept for 12 s. A pause of 50 s gave the same empty page, with `missed` at 100, which is what the manual promises. Such a tail must now report exactly that, and then pass the same check on a new event.
 - `TestHealthyCluster/unusable` saw three alerts under a limit of two, and then the rule went `unknown` for that limit. The limit had been set a moment before, and a change takes a moment to reach a node. The tenant now has it from its creation.
+
+## The round's last run but one
+
+A whole run on bfc8b22c failed three tests.
+
+- `TestDeletesAreExactForLongValuesAndObjects` is [CI17](bugs/ci17-a-pattern-for-the-end-read-all.md).
+- `TestViewsAreBuiltFromSlicesWithoutReadingABlock` was wrong. Its set-up was to wait until every query's result was in a slice of all the history, but it also counted results in narrower slices. The build then had to read blocks. On starved cores under the race detector it failed 11 times in 268. The set-up now waits as it was meant to, and the assertions are the same. It then passed 249 times, in 5 of which the old set-up would have gone on early.
+- `TestPromises` failed `fresh` under the race detector, 25 s after its last fault, and over a third of its plain reads failed. I was compiling and testing beside it. That is no proof of the cause: other runs on busy cores [failed alike](runs/check-at-the-end-of-the-round.md#what-failed), one of them on the build before [the cheaper cold start](cold-start-cost.md). It is not traced, and nothing was changed for it.

@@ -76,7 +76,7 @@ Since then [a first build leaves its results to the slices](builds.md), and a sl
 
 ## Across builds
 
-Slices were keyed by the build, which took four bug fixes to identify, and made every upgrade start cold. They are now keyed by [what results mean](../docs/formats/README.md#changing-what-sql-means). The price is that a developer must raise a number.
+Slices were keyed by the build, which took four bug fixes to identify, and made every upgrade start cold. They are now keyed by [what results mean](../docs/internals/formats.md#changing-what-sql-means). The price is that a developer must raise a number.
 616 pinned queries, which call every function, catch a change that was overlooked, but only for their own inputs. The corpus holds the saved bytes, and not a hash of them, because an encoding has no fixed order.
 
 ## Not done

@@ -40,7 +40,7 @@ With views came a second trap. Their steps run as the tenant's jobs and have no 
 
 With 128 MiB and cores short, a query node spent half of its time collecting garbage, and much of the rest on hundreds of views. The checker asks many queries only a few times, and each of those views was built,
 advanced and repaired for 75 s, and built again at each takeover. Meanwhile queries that could have scanned in milliseconds waited for those steps until half of their timeout was gone.
-A node that is short of processors or memory now [keeps only the views that pay](../docs/queries.md#views), does not wait for steps over small windows, and lets views give up all but a sixteenth of their memory.
+A node that is short of processors or memory now [keeps only the views that pay](../docs/internals/queries.md#views), does not wait for steps over small windows, and lets views give up all but a sixteenth of their memory.
 
 With `--seed 73022 --nodes 4,5,3,4,3,2 --rate 2000 --key-window 60s --memory 128MiB --doom blobs-damaged` on 8 cores, 88% of reads were then answered (964f406), against 60%. That build also has other changes to memory.
 With only this one, and `--nodes 5,5,3,4,2,2` at the default rate, the share went from 82% (812984f) to 89%. Those are single runs.

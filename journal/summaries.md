@@ -1,6 +1,6 @@
 # Answering from summaries
 
-**Problem.** A repeating query was quick, but a first showing scanned every row, and people open new dashboards just when something is wrong. In `whale` they waited 4 to 7 s. [Summaries](../docs/summaries.md) are the mend. This page is on what a table is and how it is read, and [another](keeping-summaries.md) on how they are kept.
+**Problem.** A repeating query was quick, but a first showing scanned every row, and people open new dashboards just when something is wrong. In `whale` they waited 4 to 7 s. [Summaries](../docs/internals/summaries.md) are the mend. This page is on what a table is and how it is read, and [another](keeping-summaries.md) on how they are kept.
 
 ## Choices
 

@@ -77,6 +77,12 @@ Query nodes took 2.5 to 2.7 µs an event, and 3.4 in the last run, which saved a
 
 **A fault that was found.** A planted bug in the tabulator made a merge lose all of a sparse table's classes. The view kept a fragment without a table, and each query that read it panicked from then on. A merge that loses events now fails, and any query that panics has its views dropped.
 
+## Since
+
+They no longer come by the rate alone: [a set needs new panels too](cold-start-cost.md).
+
+Their reach was 62 minutes, and the window moved only with queries. So a pane's deleted rows could stay in memory for longer than the hour that c1638c7 promised. It is now 56 minutes, and moves with the clock. Building such panes again would have scanned the whole hour after most deletes.
+
 ## Left
 
 - **A window's first partial minute is scanned.** With full windows that is 30 s of rows, so served panels get their own views after their first showing, and table views are then a cost on top of those. Keeping panes of 15 s would take about 1.8 GB for each 300,000 events/s.

@@ -1,7 +1,7 @@
 # A page that carries an investigation
 
 The first page drew a spike and ended there: no absolute range, no zoom, no way to the events but SQL, nothing saved. Its links drifted with the clock, and "by user"
-downloaded every user's rows to draw 8 lines. [docs/page.md](../docs/page.md) describes what replaced it.
+downloaded every user's rows to draw 8 lines. [docs/page.md](../docs/reference/page.md) describes what replaced it.
 
 ## Libraries, under the same policy
 

@@ -172,6 +172,11 @@ func ProjectWeeks(runs []*Result) (string, error) {
 	if len(runs) < 2 || runs[0].Weeks.Rows == runs[len(runs)-1].Weeks.Rows {
 		return "", errors.New("a slope needs runs with different histories")
 	}
+	for _, r := range runs {
+		if w := r.Weeks; w.Idle.Unfinished || w.Served.Unfinished || w.Unserved.Unfinished || w.Delete.Unfinished {
+			return "", fmt.Errorf("the run of %s rows never came to rest, so its costs may be far too low: leave it out, or repeat it with a longer --rest-within", Count(w.Rows))
+		}
+	}
 	slope := func(of func(*Result) float64) float64 {
 		var n, sumX, sumY, sumXX, sumXY float64
 		for _, r := range runs {

@@ -35,6 +35,11 @@ func TestAProjectionGoesByTheSlopes(t *testing.T) {
 	if _, err := ProjectWeeks([]*Result{weeksRun(1e9), weeksRun(1e9)}); err == nil {
 		t.Error("equal histories gave a slope")
 	}
+	restless := weeksRun(2e9)
+	restless.Weeks.Idle.Unfinished = true
+	if _, err := ProjectWeeks([]*Result{weeksRun(1e9), restless}); err == nil {
+		t.Error("a run that never came to rest gave a slope")
+	}
 }
 
 func TestQuickPanelsDoNotHideAnUnservedOnesFirstBuckets(t *testing.T) {

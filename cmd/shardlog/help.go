@@ -22,7 +22,7 @@ func (*upCommand) Help() string {
 }
 
 func (*planCommand) Help() string {
-	return `This is the first of three steps, which docs/operations.md explains. Hosts on a network need --tls, or else --insecure-network.
+	return `This is the first of three steps, which docs/operations/cluster.md explains. Hosts on a network need --tls, or else --insecure-network.
 
     shardlog plan --cluster cluster.json --hosts a,b,c --ingest 3 --query 3 --tls
     shardlog init --cluster cluster.json --host a   # on each host, only the first time

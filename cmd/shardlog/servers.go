@@ -136,7 +136,7 @@ func (c *upCommand) Run(ctx context.Context, command *kong.Context, log *slog.Lo
 type planCommand struct {
 	Cluster   string   `required:"" placeholder:"FILE" help:"Cluster file to create. It holds secrets; copy it to every host."`
 	Hosts     []string `required:"" placeholder:"HOST" help:"Names or addresses by which the hosts reach each other. Nodes are dealt out to them in turn."`
-	Zones     []string `placeholder:"ZONE" help:"One zone for each host. With three or more, any one may be lost. By default each host then runs a node of each role, but only three in a zone, or one in three, a log node and a retention worker."`
+	Zones     []string `placeholder:"ZONE" help:"One zone for each host. With three or more, any one may be lost. By default each host then runs a node of each role, but past three in a zone only one in two gets a log node, and one in three a retention worker."`
 	Dir       string   `default:"/var/lib/shardlog" help:"Folder for data on each host."`
 	FirstPort int      `default:"7401" help:"Each host's nodes listen on ports from this one up."`
 	shapeFlags

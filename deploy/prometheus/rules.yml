@@ -1,6 +1,6 @@
-# Alerts on Shardlog itself. docs/operations.md says what to do about each.
+# Alerts on Shardlog itself. docs/operations/cluster.md says what to do about each.
 # They expect each node to be scraped under a job named shardlog, directly or through `host --listen`.
-# From another machine the latter needs a token: docs/access.md has the scrape configuration.
+# From another machine the latter needs a token: docs/operations/access.md has the scrape configuration.
 groups:
   - name: shardlog-page
     rules:

@@ -39,7 +39,8 @@ type contact struct {
 	TenantName, Definition string
 	Now, DefinedAt         logtypes.Time
 	Seq                    uint64
-	NextOutage             uint64 `json:",omitempty"`
+	NextOutage             uint64          `json:",omitempty"`
+	Listed                 []rules.Listing `json:",omitempty"`
 }
 
 // contactsOf leaves out the rules that have nobody to tell, or have told them.
@@ -47,7 +48,7 @@ func contactsOf(all []*rules.Rule) (listed []contact) {
 	for _, rule := range all {
 		if d := definitionOf(rule); len(d.Notify) > 0 && !d.Paused && (rule.Error == "" || rule.IsUnknownWithheld()) {
 			d.SQL, d.FormerSources = "", nil
-			listed = append(listed, contact{rule.ID, rule.TenantName, string(encode(d)), rule.Now, rule.DefinedAt, rule.Seq, rule.NextOutage})
+			listed = append(listed, contact{rule.ID, rule.TenantName, string(encode(d)), rule.Now, rule.DefinedAt, rule.Seq, rule.NextOutage, rule.Listed})
 		}
 	}
 	return listed
@@ -124,7 +125,13 @@ func (d *directory) fallBackOn(c contacts) {
 	for _, r := range c.Rules {
 		rule := rules.Rule{ID: r.ID, TenantName: r.TenantName, Definition: r.Definition, Now: r.Now, DefinedAt: r.DefinedAt}
 		rule.Seq, rule.NextOutage = r.Seq, r.NextOutage
-		for _, address := range new(definitionOf(&rule)).addresses() {
+		addresses := new(definitionOf(&rule)).addresses()
+		for _, l := range r.Listed {
+			if !slices.Contains(addresses, l.Address) {
+				addresses = append(addresses, l.Address)
+			}
+		}
+		for _, address := range addresses {
 			rule.Targets = append(rule.Targets, rules.Target{Address: address, Delivered: r.Seq})
 		}
 		q.Rules, q.Tenants = append(q.Rules, rule), append(q.Tenants, r.ID.Tenant)

@@ -2,6 +2,7 @@ package alert
 
 import (
 	"bytes"
+	"cmp"
 	_ "embed"
 	"encoding/json"
 	"fmt"
@@ -21,31 +22,52 @@ var dashboardKeysJSON []byte
 // unusedKey is the type of a key that earlier pages saved, and that means nothing. It is accepted, and never suggested.
 const unusedKey = "unused"
 
-var dashboardKeys = func() (parts map[string]map[string]string) {
-	if err := json.Unmarshal(dashboardKeysJSON, &parts); err != nil {
+var dashboardKeys = decodeEmbedded[map[string]map[string]string](dashboardKeysJSON)
+
+func decodeEmbedded[T any](file []byte) (decoded T) {
+	if err := json.Unmarshal(file, &decoded); err != nil {
 		panic(err)
 	}
-	return parts
-}()
+	return decoded
+}
 
 // checkDashboardKeys refuses a panel or a variable with a key that the page does not know. Such a key is usually misspelt,
 // and to ignore a misspelt filter would give a wrong figure. The dashboard's own keys are free, for other programs to use.
+// Of the values it checks only those that no earlier release took: see valueRule.Always.
 func checkDashboardKeys(document []byte) error {
-	var dashboard map[string]any
+	dashboard, err := decodeDashboard(document)
+	if err != nil {
+		return err
+	}
+	return eachPart(dashboard, func(p dashboardPart) error { return cmp.Or(p.checkKeys(), p.checkValues(false)) })
+}
+
+func decodeDashboard(document []byte) (dashboard map[string]any, err error) {
 	decoder := json.NewDecoder(bytes.NewReader(document))
 	decoder.UseNumber() // not all of JSON's numbers fit a float64
 	if err := decoder.Decode(&dashboard); err != nil {
-		return apierr.New(apierr.BadRequest, "a dashboard must be one JSON object")
+		return nil, apierr.New(apierr.BadRequest, "a dashboard must be one JSON object")
 	}
-	if err := checkKeys("panels", "panel", dashboard["panels"]); err != nil {
-		return err
-	}
-	return checkKeys("variables", "variable", dashboard["variables"])
+	return dashboard, nil
 }
 
-// checkKeys checks the value at a path, which should be one part of a dashboard or a list of them.
-func checkKeys(path, part string, value any) error {
-	known := dashboardKeys[part]
+// A dashboardPart is an object in a dashboard, of one of the kinds that dashboardKeys lists.
+type dashboardPart struct {
+	path, kind string
+	members    map[string]any
+}
+
+// eachPart visits a dashboard's panels and variables, each before the parts within it.
+func eachPart(dashboard map[string]any, visit func(dashboardPart) error) error {
+	if err := walkParts("panels", "panel", dashboard["panels"], visit); err != nil {
+		return err
+	}
+	return walkParts("variables", "variable", dashboard["variables"], visit)
+}
+
+// walkParts takes the value at a path, which should be one part of a dashboard or a list of them.
+func walkParts(path, kind string, value any, visit func(dashboardPart) error) error {
+	known := dashboardKeys[kind]
 	if known == nil {
 		return nil
 	}
@@ -55,20 +77,30 @@ func checkKeys(path, part string, value any) error {
 			if _, isObject := item.(map[string]any); !isObject {
 				continue
 			}
-			if err := checkKeys(fmt.Sprintf("%s[%d]", path, i), part, item); err != nil {
+			if err := walkParts(fmt.Sprintf("%s[%d]", path, i), kind, item, visit); err != nil {
 				return err
 			}
 		}
 	case map[string]any:
+		if err := visit(dashboardPart{path, kind, value}); err != nil {
+			return err
+		}
 		for _, key := range slices.Sorted(maps.Keys(value)) {
-			if known[key] == "" {
-				usable := slices.DeleteFunc(slices.Sorted(maps.Keys(known)), func(key string) bool { return known[key] == unusedKey })
-				return apierr.New(apierr.BadRequest, "%s has the key %.100q, which the page does not know: a %s may have %s",
-					path, key, part, strings.Join(usable, ", "))
-			}
-			if err := checkKeys(path+"."+key, strings.TrimSuffix(known[key], "[]"), value[key]); err != nil {
+			if err := walkParts(path+"."+key, strings.TrimSuffix(known[key], "[]"), value[key], visit); err != nil {
 				return err
 			}
+		}
+	}
+	return nil
+}
+
+func (p dashboardPart) checkKeys() error {
+	known := dashboardKeys[p.kind]
+	for _, key := range slices.Sorted(maps.Keys(p.members)) {
+		if known[key] == "" {
+			usable := slices.DeleteFunc(slices.Sorted(maps.Keys(known)), func(key string) bool { return known[key] == unusedKey })
+			return apierr.New(apierr.BadRequest, "%s has the key %.100q, which the page does not know: a %s may have %s",
+				p.path, key, p.kind, strings.Join(usable, ", "))
 		}
 	}
 	return nil

@@ -1,5 +1,5 @@
 // Package api is the public HTTP interface. It checks tokens, turns requests
-// into calls on a role, and turns faults into statuses. docs/api.md is its contract.
+// into calls on a role, and turns faults into statuses. docs/reference/api.md is its contract.
 package api
 
 import (

@@ -114,7 +114,7 @@ func (r *chargedReader) Read(p []byte) (int, error) {
 		if a.memory == nil {
 			a.memory = a.of.memory.Open(admit.Tenant(a.tenant), admit.New, 0)
 		}
-		if !a.memory.Claim(int64(more)) {
+		if !a.memory.ChargeAhead(int64(more)) {
 			a.ceiling.Return(more)
 			return 0, errTooManyBodies
 		}

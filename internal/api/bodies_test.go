@@ -49,7 +49,7 @@ func TestUnfinishedBodiesCountAgainstTheirTenant(t *testing.T) {
 
 func TestADashboardsBodyCountsAgainstItsTenant(t *testing.T) {
 	bodies := newSmallBodies(512 << 20)
-	if !bodies.memory.Open(1, admit.New, 0).Claim(512 << 20 / bodyShare) {
+	if !bodies.memory.Open(1, admit.New, 0).ChargeAhead(512 << 20 / bodyShare) {
 		t.Fatal("a tenant did not get its share")
 	}
 	_, err := new(server).putDashboard(requestOf(bodies, strings.Repeat(" ", MaxSmallBytes+1)), control.Grant{Tenant: control.Tenant{ID: 1}})

@@ -1,5 +1,5 @@
 // Package backup copies a running cluster to a folder or to S3, and reads such a copy back.
-// docs/backup.md is the user's view, and format_doc.go has the layout.
+// docs/operations/backup.md is the user's view, and format_doc.go has the layout.
 package backup
 
 import (

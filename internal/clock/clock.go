@@ -1,5 +1,5 @@
 // Package clock tells a node the time without trusting its wall clock, and dates
-// the requests that reach it. docs/time.md explains the rules.
+// the requests that reach it. docs/internals/time.md explains the rules.
 package clock
 
 import (

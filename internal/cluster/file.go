@@ -1,6 +1,6 @@
 // Package cluster is the cluster file: what every node must know before it can
 // talk to any other. The file lives outside the nodes' folders, so a node can
-// start on an empty disk. docs/formats/cluster-file.md describes it.
+// start on an empty disk. docs/reference/cluster-file.md describes it.
 package cluster
 
 import (

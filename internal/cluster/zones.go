@@ -79,11 +79,13 @@ func (z Zones) String() string {
 }
 
 // UsualCount returns how many nodes of a role these hosts get by default. The roles that handle
-// events run on every host. Log nodes and retention workers have little to do, and log nodes all talk to each
-// other, so their packets grow with the square of their number. See journal/runs/where-the-time-goes.md.
+// events run on every host. Retention workers have little to do. A log node works under one lock, so a third
+// of the hosts were too few, but all log nodes talk to each other, so their packets grow with the square of their number.
+// See journal/runs/where-the-time-goes.md.
 func (z Zones) UsualCount(role Role) (count int) {
-	const fewInAZone, hostsForEach = 3, 3
-	if role != Log && role != Retention {
+	const fewInAZone = 3
+	hostsForEach, few := map[Role]int{Log: 2, Retention: 3}[role]
+	if !few {
 		return len(z)
 	}
 	for _, hosts := range z.Hosts() {

@@ -47,7 +47,7 @@ func TestPlansSurviveAZoneOrSayWhyNot(t *testing.T) {
 }
 
 func TestLogNodesGrowMoreSlowlyThanHosts(t *testing.T) {
-	for hosts, want := range map[int]int{6: 6, 12: 9, 27: 9, 64: 22} {
+	for hosts, want := range map[int]int{6: 6, 12: 9, 18: 9, 27: 15, 64: 33} {
 		zones := Zones{}
 		for i := range hosts {
 			zones[strconv.Itoa(i)] = strconv.Itoa(i % 3)

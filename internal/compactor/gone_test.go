@@ -12,6 +12,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
 	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
 	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/dataset"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/shard"
@@ -127,6 +128,31 @@ func TestADropEndsTheSearchOfItsBlocks(t *testing.T) {
 		_ = job.metered(ctx, snap.Blocks[0], new(block.Header), func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() })
 		if took := time.Since(began); took < droppedAfter || took > droppedAfter+2*time.Second {
 			t.Errorf("the search ended after %v", took)
+		}
+	})
+}
+
+// S13. A shard keeps a dropped dataset for ever, and each look at the shard would copy it.
+func TestACompactorDoesNotLookAtDroppedDatasets(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		layout, store := shard.Layout{Shards: 1}, blobtest.NewStore()
+		logs := logtest.New(func(s logtypes.Shard) log.Machine { return shard.NewMachine(layout, s) })
+		n := New(Config{Name: "c", Members: []worker.Member{{Name: "c"}}, Log: logs, Blobs: store, Layout: layout}, slog.New(slog.DiscardHandler), nil)
+		defer n.worker.Reader.Close()
+		client := writer.New(writer.Config{Log: logs, Blobs: store, Layout: layout, KeyWindow: time.Hour})
+		kept, dropped := shard.DatasetID{Tenant: 1, Name: "kept"}, shard.DatasetID{Tenant: 1, Name: "dropped"}
+		for _, id := range []shard.DatasetID{kept, dropped} {
+			block := writer.Block{Bytes: []byte("b"), Upload: shard.Upload{Rows: 1, HeaderBytes: 1}, Batches: make([]shard.Batch, 1)}
+			if _, err := client.Save(t.Context(), id, 0, block); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if err := dataset.New(client).Drop(t.Context(), dropped, ""); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(time.Second)
+		if view, _ := n.worker.View(0); len(view.Datasets) != 1 || view.Datasets[0].ID != kept {
+			t.Errorf("it looks at %+v", view.Datasets)
 		}
 	})
 }

@@ -148,8 +148,13 @@ func New(cfg Config, logger *slog.Logger, reg prometheus.Registerer) *Node {
 	n.metrics = newMetrics(reg, n.keeper.stock)
 	n.worker = worker.New(replay.Config{
 		Log: n.client.Clocked(), Blobs: cfg.Blobs, Layout: cfg.Layout, Name: cfg.Name, Hurry: cfg.Hurry, Logger: logger, Metrics: reg,
-	}, cfg.Members)
+	}, cfg.Members, mayNeedWork)
 	return n
+}
+
+// mayNeedWork is false for a dataset that has neither blocks nor anything that summaries go by, as after its drop.
+func mayNeedWork(d *shard.Dataset) bool {
+	return len(d.Blocks)+len(d.Summaries)+len(d.SummarySets)+len(d.Wishes())+len(d.Deletes) > 0 || d.Announcement != nil
 }
 
 // SetMembers names all the compactors.

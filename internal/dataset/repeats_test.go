@@ -159,7 +159,7 @@ func (s *story) repeatByPositions(n int) error {
 	return err
 }
 
-// redo sends a lost call again as docs/recovery.md says: a delete by its positions, and a drop under a new key if its own is refused.
+// redo sends a lost call again as docs/operations/recovery.md says: a delete by its positions, and a drop under a new key if its own is refused.
 func (s *story) redo(n int) error {
 	if s.positions[n] != nil {
 		return s.repeatByPositions(n)
@@ -391,7 +391,7 @@ func TestARepeatSparesTheBatchesOfASalvage(t *testing.T) {
 	}
 }
 
-// Each shard goes back to any record of a random story. The steps are those of docs/recovery.md.
+// Each shard goes back to any record of a random story. The steps are those of docs/operations/recovery.md.
 func TestRepeatsAfterAnySetbackTakeNoLaterBatch(t *testing.T) {
 	for seed := range uint64(200) {
 		eachRollback(t, func(s *story, goBack func(cut)) {

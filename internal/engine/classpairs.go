@@ -59,7 +59,17 @@ func (t *pairTable) pair(classes *vector.PerRow, rows vector.Selection, parents 
 func pairKnown(classes, parents, codes *vector.PerRow, rows vector.Selection, direct []uint32, stride uint32, room *[vector.ChunkRows]uint16) vector.Selection {
 	_, _, _ = *classes, *parents, *codes
 	var borrows uint64
-	for _, r := range rows {
+	rest := rows
+	if len(rows) > 0 && int(rows[len(rows)-1]) == len(rows)-1 { // None is left out, so four go at once.
+		n := len(rows) &^ 3
+		for r := 0; r < n && r <= vector.ChunkRows-4; r += 4 {
+			a, b := uint64(direct[parents[r]*stride+codes[r]])-1, uint64(direct[parents[r+1]*stride+codes[r+1]])-1
+			c, d := uint64(direct[parents[r+2]*stride+codes[r+2]])-1, uint64(direct[parents[r+3]*stride+codes[r+3]])-1
+			classes[r], classes[r+1], classes[r+2], classes[r+3], borrows = uint32(a), uint32(b), uint32(c), uint32(d), borrows|a|b|c|d
+		}
+		rest = rows[n:]
+	}
+	for _, r := range rest {
 		r %= vector.ChunkRows
 		class := uint64(direct[parents[r]*stride+codes[r]]) - 1
 		classes[r], borrows = uint32(class), borrows|class

@@ -1,5 +1,5 @@
 // Package export writes a dataset's events as Parquet, exactly as they stand at one position
-// of each shard. docs/backup.md is the user's view. It also gives the newest as JSON, to a tail.
+// of each shard. docs/operations/backup.md is the user's view. It also gives the newest as JSON, to a tail.
 //
 // A file's schema comes before its rows, and depends on their values. So an export reads
 // its blocks twice, under pins of its own, and holds only one row group's worth at a time.

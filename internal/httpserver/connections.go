@@ -143,11 +143,12 @@ func (cs *connections) track(conn net.Conn, state http.ConnState) {
 	}
 }
 
-// noteUse is for a request that was answered while net/http took the connection for idle.
-func (cs *connections) noteUse(conn net.Conn) {
+// noteUse is for a request that was answered while net/http took the connection for idle or new. isTenants is set if its token is already known.
+func (cs *connections) noteUse(conn net.Conn, isTenants bool) {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
 	if c := cs.open[conn]; c != nil {
+		c.trusted = c.trusted || isTenants
 		c.setIdle(true)
 		cs.requeue(c)
 	}

@@ -20,14 +20,14 @@ import (
 // For a small batch net/http costs as much as all the rest of an ingest node's work, and an overloaded node refuses several
 // requests for each that it serves. So a node looks at each request before net/http does, and answers on the spot those
 // that it refuses, and plain batches. That takes a small HTTP/1.1 request that has come in one piece, on a connection
-// that has been served before. Any other goes on to the handler untouched. See journal/fleet-collapse.md.
+// that has been served before or that comes during an overload. Any other goes on to the handler untouched. See journal/fleet-collapse.md.
 
 // A Door answers some requests in the handler's place. It is safe for concurrent use.
 // Its methods that get a header must neither wait nor keep that.
 type Door interface {
-	// Refuse returns false unless the request is refused for the node's load.
+	// Refuse returns false unless the request is a known tenant's, and is refused for the node's load.
 	Refuse(*fasthttp.RequestHeader) (Refusal, bool)
-	// RefusalGap is the least time between refusals, or zero.
+	// RefusalGap is the least time between refusals. It is zero unless the node is overloaded.
 	RefusalGap() time.Duration
 	// NotePaced is called for each refusal that has waited for that.
 	NotePaced()
@@ -126,6 +126,17 @@ func (r Refusal) reply() []byte {
 
 // readPastDoor reads the connection, and leaves out the requests that it has answered.
 func (c *headerConn) readPastDoor(p []byte) (int, error) {
+	if !c.wasRead && c.door != nil && c.door.RefusalGap() > 0 {
+		c.unread, c.unreadErr = c.serveNewcomer()
+	}
+	c.wasRead = true
+	if len(c.unread) > 0 {
+		n := copy(p, c.unread)
+		c.unread = c.unread[n:]
+		return n, nil
+	} else if c.unreadErr != nil {
+		return 0, c.unreadErr
+	}
 	for {
 		n, err := c.Conn.Read(p)
 		// A read of less than the whole buffer is one that follows a part of the request.
@@ -138,6 +149,30 @@ func (c *headerConn) readPastDoor(p []byte) (int, error) {
 			return n, nil
 		}
 		c.betweenRequests.Store(true)
+	}
+}
+
+// serveNewcomer answers a connection's requests from the first on, and returns the first read that it does not answer.
+// The senders of an overloaded node open connections all the time, and net/http's first read is too short for the door.
+func (c *headerConn) serveNewcomer() ([]byte, error) {
+	buffer := make([]byte, bufferBytes)
+	for served := 0; ; served++ {
+		n, err := c.Conn.Read(buffer)
+		if n == 0 || err != nil {
+			return buffer[:n], err
+		}
+		// net/http has set the deadline for a first header, and sets no other until it has one. If the connection is closed, the next read says so.
+		switch answered, err := c.answer(buffer[:n]); {
+		case err != nil:
+			return nil, err
+		case !answered && served > 0:
+			_ = c.SetReadDeadline(time.Now().Add(headerTimeout))
+			fallthrough
+		case !answered:
+			return buffer[:n], nil
+		case served == 0:
+			_ = c.SetReadDeadline(time.Time{})
+		}
 	}
 }
 
@@ -180,7 +215,7 @@ func (c *headerConn) answer(request []byte) (answered bool, err error) {
 	}
 	c.door.duck.Calls.Begin()
 	defer c.door.duck.Calls.End()
-	c.server.noteUse(c)
+	c.server.noteUse(c, v.refusal != nil)
 	if v.refusal == nil {
 		return true, c.serve(v)
 	}

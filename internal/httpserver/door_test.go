@@ -84,41 +84,79 @@ func TestTheDoorTakesOnlyWholeRequestsAndKeepsRepliesInOrder(t *testing.T) {
 		"the connection's last":       {[]string{post("/refused", "Connection: close\r\n", "a")}, "200"},
 		"one that expects a go-ahead": {[]string{post("/refused", "Expect: 100-continue\r\n", "a")}, "100 200"},
 	} {
-		simtime.Test(t, func(t *testing.T) {
-			server := New(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { _, _ = io.Copy(io.Discard, r.Body) }), 0, nil, slog.New(slog.DiscardHandler))
-			SetDoor(server, testDoor{}, new(LameDuck))
-			near, far := net.Pipe()
-			listener := make(onePipe, 1)
-			listener <- far
-			go server.Serve(NewListener(listener, nil))
-			defer server.Close()
-			statuses := make(chan string)
-			go func() {
-				var got []string
-				defer func() { statuses <- strings.Join(got, " ") }()
-				for replies := bufio.NewReader(near); ; {
-					reply, err := http.ReadResponse(replies, nil)
-					if err != nil {
-						return
-					}
-					body, _ := io.ReadAll(reply.Body)
-					got = append(got, fmt.Sprint(reply.StatusCode))
-					if reply.StatusCode == http.StatusAccepted && string(body) != "body" {
-						t.Errorf("%s: the door got the body %q", name, body)
-					}
-					if h := reply.Header; reply.StatusCode == http.StatusTooManyRequests && (string(body) != "{}" || h.Get("Retry-After") != "7" || h.Get(affinity.Header) != "a b 1") {
-						t.Errorf("%s: a refusal has %v and %q", name, h, body)
-					}
+		// A connection's first request reaches the handler, unless the node is overloaded.
+		for door, first := range map[Door]string{&testDoor{}: "200 ", &overloadedDoor{}: "429 "} {
+			simtime.Test(t, func(t *testing.T) {
+				near, statuses := connectTo(t, door)
+				for _, piece := range append([]string{refused}, c.writes...) {
+					_, _ = io.WriteString(near, piece) // The statuses show a failure.
+					time.Sleep(2 * coalesceFor)        // in which a paced refusal leaves
 				}
-			}()
-			// A connection's first request always reaches the handler.
-			for _, piece := range append([]string{refused}, c.writes...) {
-				_, _ = io.WriteString(near, piece) // The statuses show a failure.
-				synctest.Wait()
+				near.Close()
+				if got := <-statuses; got != first+c.want {
+					t.Errorf("%s: got %s, want %s", name, got, first+c.want)
+				}
+			})
+		}
+	}
+}
+
+// overloadedDoor is a testDoor that paces its refusals.
+type overloadedDoor struct{ testDoor }
+
+func (overloadedDoor) RefusalGap() time.Duration { return time.Microsecond }
+
+// connectTo starts a server behind a door. It returns a connection to that, and the statuses of its replies once it has been closed.
+func connectTo(t *testing.T, door Door) (net.Conn, <-chan string) {
+	server := New(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { _, _ = io.Copy(io.Discard, r.Body) }), 0, nil, slog.New(slog.DiscardHandler))
+	SetDoor(server, door, new(LameDuck))
+	near, far := net.Pipe()
+	listener := make(onePipe, 1)
+	listener <- far
+	go server.Serve(NewListener(listener, nil))
+	t.Cleanup(func() { server.Close() })
+	statuses := make(chan string)
+	go func() {
+		var got []string
+		defer func() { statuses <- strings.Join(got, " ") }()
+		for replies := bufio.NewReader(near); ; {
+			reply, err := http.ReadResponse(replies, nil)
+			if err != nil {
+				return
 			}
-			near.Close()
-			if got := <-statuses; got != "200 "+c.want {
-				t.Errorf("%s: got %s, want 200 %s", name, got, c.want)
+			body, _ := io.ReadAll(reply.Body)
+			got = append(got, fmt.Sprint(reply.StatusCode))
+			if reply.StatusCode == http.StatusAccepted && string(body) != "body" {
+				t.Errorf("the door got the body %q", body)
+			}
+			if h := reply.Header; reply.StatusCode == http.StatusTooManyRequests && (string(body) != "{}" || h.Get("Retry-After") != "7" || h.Get(affinity.Header) != "a b 1") {
+				t.Errorf("a refusal has %v and %q", h, body)
+			}
+		}
+	}()
+	return near, statuses
+}
+
+func TestAConnectionThatComesInAnOverloadHasTheUsualTimeouts(t *testing.T) {
+	taken := post("/taken", "", "body")
+	for name, c := range map[string]struct {
+		writes      []string
+		want        string
+		closedAfter time.Duration
+	}{
+		"silent":              {nil, "", headerTimeout},
+		"half a header":       {[]string{taken[:30]}, "", headerTimeout},
+		"idle":                {[]string{taken}, "202", IdleTimeout},
+		"half a later header": {[]string{taken, taken[:30]}, "202", headerTimeout},
+	} {
+		simtime.Test(t, func(t *testing.T) {
+			began := time.Now()
+			near, statuses := connectTo(t, overloadedDoor{})
+			for _, piece := range c.writes {
+				_, _ = io.WriteString(near, piece) // The statuses show a failure.
+			}
+			if got, took := <-statuses, time.Since(began); got != c.want || took != c.closedAfter {
+				t.Errorf("%s: got %q, and it was closed after %v", name, got, took)
 			}
 		})
 	}

@@ -69,6 +69,10 @@ type headerConn struct {
 	// door may be nil. betweenRequests is set from the end of a request over HTTP/1 to the start of the next: see door.go.
 	door            *keptDoor
 	betweenRequests atomic.Bool
+	// unread is what the door has read ahead of net/http, and unreadErr what came after that. They and wasRead belong to the reader.
+	unread    []byte
+	unreadErr error
+	wasRead   bool
 
 	mu     sync.Mutex
 	header headerLines

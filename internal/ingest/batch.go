@@ -97,6 +97,8 @@ type routing struct {
 	// forwarded is set once it has been passed between nodes, which happens only once, or if it must not be.
 	// fromPeer is set at the node that it was passed to.
 	forwarded, fromPeer bool
+	// isRetry is set from its second routing on.
+	isRetry bool
 	// homeOnly is as in Request.
 	homeOnly bool
 	// gatherer names the node that gathers such batches, unless there is none or it has not taken this one.

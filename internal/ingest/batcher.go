@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
@@ -58,6 +59,8 @@ type batcher struct {
 	crowd      crowd
 	departures []*departure
 	delay      saveDelay
+
+	skippedTicks atomic.Int64
 }
 
 // stream is one dataset's batches at this node.
@@ -87,7 +90,7 @@ type group struct {
 	batches   []*batch
 	bytes     int
 	full      bool
-	// hold is the shortest of its batches'. With noHold it waits only for its partition, and for one tick at most.
+	// hold is that of the group's least patient batch. With noHold the group waits only for its partition, and for one tick at most.
 	hold  hold
 	ticks int // that have come
 	// due is when it was to leave, and convoy has the blocks that it left with, if any.

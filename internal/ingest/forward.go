@@ -94,7 +94,7 @@ func (n *Node) rankedGatherer(to logtypes.Shard, through *rpc.Pool) *place.Node 
 	return nil
 }
 
-// isSmall reports whether a batch costs less than a block of its own would.
+// isSmall reports whether a batch is small enough to be forwarded, and to share a block with others.
 func (b *batch) isSmall() bool { return len(b.sent.data) <= maxForwardBytes && b.textBytes < fullBytes }
 
 // countsOnceForGood reports whether a second try of b is void however late it comes.

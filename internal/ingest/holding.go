@@ -8,7 +8,7 @@ import (
 // Producers that send on a timer lose nothing when their batches wait for the tick. Senders that wait for
 // each receipt would be slowed to one batch a tick. They show themselves by their timing: their batches
 // come just after their receipts, and then nothing comes until the next tick. So waiting is the rule, and a stream
-// that shows this pattern is let off for a while. A wrong verdict costs time or work, and nothing else.
+// that shows this pattern skips the wait for a while. A wrong guess costs time or work, and nothing else.
 
 // A hold is how long a batch waits for others.
 type hold uint8

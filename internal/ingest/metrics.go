@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -15,7 +16,7 @@ type metrics struct {
 	batches                                                     *prometheus.CounterVec
 	events, bodyBytes, blocks, blockBytes, forwarded, ejections prometheus.Counter
 	repeatedEvents, lookups, ticked, tombstoneMatches           prometheus.Counter
-	atDoor                                                      prometheus.Counter
+	atDoor, routed                                              prometheus.Counter
 	// These are some of batches.
 	saved, overLimit prometheus.Counter
 	seconds          prometheus.Histogram
@@ -48,6 +49,7 @@ func newMetrics(reg prometheus.Registerer, m *memory.Budget) *metrics {
 
 		tombstoneMatches: counter("tombstone_matches_total", "Marks that lookups found among those of deleted events."),
 		atDoor:           counter("door_refusals_total", "Batches that were refused for the node's load as soon as they were read."),
+		routed:           counter("routed_sample_batches_total", "Batches of samples whose series chose their partition."),
 		seconds: with.NewHistogram(prometheus.HistogramOpts{
 			Name: "shardlog_ingest_seconds", Help: "Time from the start of a batch to its receipt.",
 			Buckets: prometheus.ExponentialBuckets(0.001, 2, 15),
@@ -66,6 +68,15 @@ func newMetrics(reg prometheus.Registerer, m *memory.Budget) *metrics {
 		all.batches.WithLabelValues(string(code))
 	}
 	return all
+}
+
+// countCongestion exports what the batcher and the window count under their own locks.
+func (n *Node) countCongestion(reg prometheus.Registerer) {
+	export := func(name, help string, count *atomic.Int64) {
+		promauto.With(reg).NewCounterFunc(prometheus.CounterOpts{Name: "shardlog_ingest_" + name, Help: help}, func() float64 { return float64(count.Load()) })
+	}
+	export("skipped_ticks_total", "Ticks at which all groups stayed, since most partitions were still saving.", &n.batcher.skippedTicks)
+	export("narrowed_refusals_total", "Batches that were refused while the node had narrowed its window, for want of processors.", &n.overload.narrowedRefusals)
 }
 
 func (m *metrics) answered(r Receipt, err error, took time.Duration) {

@@ -92,7 +92,7 @@ type Config struct {
 
 	// Now is the wall clock behind times of arrival, time.Now by default.
 	Now func() time.Time
-	// Clock, if set, takes its place, and dates requests: see docs/time.md.
+	// Clock, if set, takes its place, and dates requests: see docs/internals/time.md.
 	Clock *clock.Clock
 }
 
@@ -268,6 +268,7 @@ func New(cfg Config, logger *slog.Logger, reg prometheus.Registerer) *Node {
 	n.batcher = newBatcher(cfg.Linger, n.saveGroup)
 	n.batcher.entered = n.entered
 	n.metrics = newMetrics(reg, n.memory)
+	n.countCongestion(reg)
 	n.SetMembers(cfg.Members)
 	if cfg.Server != nil {
 		cfg.Server.HandleBorrowing(methodForward, n.handleForward)

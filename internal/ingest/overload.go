@@ -51,7 +51,8 @@ func isShed(err error) bool {
 type overload struct {
 	returnGap time.Duration
 	// full is set while some tenant may have no room.
-	full atomic.Bool
+	full             atomic.Bool
+	narrowedRefusals atomic.Int64
 
 	mu      sync.Mutex
 	tenants map[shard.TenantID]*shedding
@@ -157,6 +158,9 @@ func (o *overload) shed(tenant shard.TenantID, now time.Time) (retryAfter time.D
 func (o *overload) turnAway(tenant shard.TenantID, now time.Time) (retryAfter time.Duration) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	if o.window.width < o.window.widest {
+		o.narrowedRefusals.Add(1)
+	}
 	return o.book(tenant, now)
 }
 

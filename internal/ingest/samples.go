@@ -39,6 +39,7 @@ func (n *Node) saveSamples(ctx context.Context, b *batch, text []byte) (Receipt,
 	if n.datasets.KnownWidth(b.dataset) > 1 && !n.sampleDatasets.hasFailedLately(b.dataset) {
 		if affinity, has := samples.Affinity(b.format, text); has {
 			b.Key = shard.WithPartition(b.Key, uint32(affinity))
+			n.metrics.routed.Inc()
 		}
 	}
 	receipt, err := n.saveWithinWindow(ctx, b)

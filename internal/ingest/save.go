@@ -15,6 +15,8 @@ import (
 // maxRoutings bounds how often a batch follows its key to another shard.
 const maxRoutings = 16
 
+var errUnsettled = apierr.New(apierr.Unavailable, "the dataset's partitions keep changing, or other requests with the same events keep coming: send the batch again")
+
 // answer saves a batch that has just arrived whole, or else finds out whether it is a repeat.
 func (n *Node) answer(ctx context.Context, b *batch) (receipt Receipt, err error) {
 	b.queueTimeout, b.received, b.hungUp = n.overload.queueTimeout(b.tenant.ID), time.Now(), ctx.Done()
@@ -62,52 +64,60 @@ func (n *Node) saveHere(ctx context.Context, b *batch) (Receipt, error) {
 			return Receipt{}, err
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, n.cfg.SaveTimeout)
-	defer cancel()
 	if first, err := n.checkIfNew(ctx, b); err != nil || first.Position != 0 {
 		return first, err
 	}
 	for try := range maxRoutings {
-		to, err := n.datasets.Route(ctx, b.dataset, b.Key)
-		if err != nil {
-			return Receipt{}, err
-		}
-		if b.homeOnly && to != n.datasets.Layout.Home(b.dataset) {
-			break
-		}
-		// Going alone the second time, a batch cannot be held up by others' repeats
-		// and mistakes again and again.
-		g, place := n.join(ctx, to, b, try > 0 || b.own != nil)
-		if b.setAside {
-			b.setAside = false
-			continue
-		}
-		if slices.Contains(g.saved.Conflicts, shard.Conflict{Batch: uint32(place), Clash: shard.Claimed}) {
-			if receipt, err := n.resolveClaims(ctx, b); err != nil || receipt.Position != 0 {
-				return receipt, err
-			}
-			continue
-		}
-		for _, c := range g.saved.Conflicts {
-			if int(c.Batch) == place && c.Clash != shard.Misplaced { // the next try finds out where its source is
-				return answerConflict(c, b)
-			}
-		}
-		if g.err != nil {
-			return Receipt{}, g.err
-		}
-		if g.saved.Position != 0 {
-			n.metrics.repeatedEvents.Add(float64(b.leftOut))
-			return Receipt{Events: b.rows - b.leftOut, Shard: to, Position: g.saved.Position, leftOutRows: string(b.leftOutRows)}, nil
+		b.isRetry = try > 0
+		if receipt, err := n.trySaving(ctx, b); err != nil || receipt.Position != 0 {
+			return receipt, err
 		}
 	}
-	return Receipt{}, apierr.New(apierr.Unavailable, "the dataset's partitions keep changing, or other requests with the same events keep coming: send the batch again")
+	return Receipt{}, errUnsettled
+}
+
+// trySaving returns neither a receipt nor an error if the batch must go again. Its time limit is for
+// the log's answers, so it starts anew in each try, whatever the batch has spent on being parsed.
+func (n *Node) trySaving(ctx context.Context, b *batch) (Receipt, error) {
+	routing, cancel := context.WithTimeout(ctx, n.cfg.SaveTimeout)
+	defer cancel()
+	to, err := n.datasets.Route(routing, b.dataset, b.Key)
+	if err != nil {
+		return Receipt{}, err
+	}
+	if b.homeOnly && to != n.datasets.Layout.Home(b.dataset) {
+		return Receipt{}, errUnsettled
+	}
+	// Going alone the second time, a batch cannot be held up by others' repeats
+	// and mistakes again and again.
+	g, place := n.join(routing, to, b, b.isRetry || b.own != nil)
+	if b.setAside {
+		b.setAside = false
+		return Receipt{}, nil
+	}
+	if slices.Contains(g.saved.Conflicts, shard.Conflict{Batch: uint32(place), Clash: shard.Claimed}) {
+		resolving, cancel := context.WithTimeout(ctx, n.cfg.SaveTimeout)
+		defer cancel()
+		return n.resolveClaims(resolving, b)
+	}
+	for _, c := range g.saved.Conflicts {
+		if int(c.Batch) == place && c.Clash != shard.Misplaced { // the next try finds out where its source is
+			return answerConflict(c, b)
+		}
+	}
+	if g.err != nil || g.saved.Position == 0 {
+		return Receipt{}, g.err
+	}
+	n.metrics.repeatedEvents.Add(float64(b.leftOut))
+	return Receipt{Events: b.rows - b.leftOut, Shard: to, Position: g.saved.Position, leftOutRows: string(b.leftOutRows)}, nil
 }
 
 // checkIfNew is for a batch that may create its dataset, which a malformed one must not do. So that is parsed first.
 // It returns a receipt only for the repeat of a batch whose dataset has been dropped since.
 func (n *Node) checkIfNew(ctx context.Context, b *batch) (Receipt, error) {
-	found, err := n.datasets.Find(ctx, b.dataset)
+	finding, cancel := context.WithTimeout(ctx, n.cfg.SaveTimeout)
+	defer cancel()
+	found, err := n.datasets.Find(finding, b.dataset)
 	if err != nil || found == writer.Exists || b.hasNoEvents() {
 		return Receipt{}, err
 	}

@@ -70,6 +70,7 @@ func (n *Node) saveBlock(to logtypes.Shard, g *group) (writer.Saved, error) {
 	defer cancel()
 	block := *b
 	block.HasRoom = !slices.ContainsFunc(g.batches, func(b *batch) bool { return !b.hasRoom })
+	block.IsRetry = g.batches[0].isRetry
 	block.BeforePut = g.beforePut
 	block.BeforeAppend = func(ctx context.Context) error { return n.awaitPredecessors(ctx, to, g) }
 	saved, err := n.datasets.Save(ctx, id, to, block)

@@ -51,7 +51,7 @@ type surges struct {
 	slowed atomic.Int64
 
 	mu      sync.Mutex
-	tenants map[shard.TenantID]*pace
+	tenants map[shard.TenantID]*tenantRate
 	reports map[string]rateReport // by peer
 	ticked  time.Time
 	ticks   int
@@ -65,8 +65,8 @@ type rateReport struct {
 	rates map[shard.TenantID]float64
 }
 
-// pace is one tenant's. Rates are in events a second.
-type pace struct {
+// tenantRate is one tenant's. Rates are in events a second.
+type tenantRate struct {
 	// saved and refused are since the last tick, and sampled is the sum of the rates since the last sample.
 	saved, sampled float64
 	refused        bool
@@ -82,7 +82,7 @@ type pace struct {
 }
 
 // excess is how many times the start of a surge the tenant sends, or zero if it has none.
-func (p *pace) excess() float64 {
+func (p *tenantRate) excess() float64 {
 	times := (p.rate + p.elsewhere) / (surgeFactor*p.usual + surgeMargin)
 	if p.usual == 0 || times <= 1 || p.rate < leastReported || p.owed > 0 && times <= backlogFactor {
 		return 0
@@ -141,7 +141,7 @@ func (n *Node) handleRates(_ context.Context, message []byte) ([]byte, error) {
 }
 
 func newSurges(now time.Time) *surges {
-	return &surges{tenants: map[shard.TenantID]*pace{}, reports: map[string]rateReport{}, ticked: now}
+	return &surges{tenants: map[shard.TenantID]*tenantRate{}, reports: map[string]rateReport{}, ticked: now}
 }
 
 func (s *surges) hear(peer string, report rateReport) {
@@ -152,16 +152,16 @@ func (s *surges) hear(peer string, report rateReport) {
 	s.reports[peer] = report
 }
 
-// count needs s.mu, as does paceOf.
+// count needs s.mu, as does rateOf.
 func (s *surges) count(report rateReport, sign float64) {
 	for tenant, rate := range report.rates {
-		s.paceOf(tenant).elsewhere += sign * rate
+		s.rateOf(tenant).elsewhere += sign * rate
 	}
 }
 
-func (s *surges) paceOf(tenant shard.TenantID) *pace {
+func (s *surges) rateOf(tenant shard.TenantID) *tenantRate {
 	if s.tenants[tenant] == nil {
-		s.tenants[tenant] = new(pace)
+		s.tenants[tenant] = new(tenantRate)
 	}
 	return s.tenants[tenant]
 }
@@ -182,7 +182,7 @@ func (s *surges) admits(tenant shard.TenantID, now time.Time) bool {
 func (s *surges) noteSaved(tenant shard.TenantID, events int, now time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	p := s.paceOf(tenant)
+	p := s.rateOf(tenant)
 	p.saved += float64(events)
 	if p.allowed > 0 {
 		credit := min(now.Sub(p.paidUntil).Seconds(), burstSeconds)

@@ -90,6 +90,9 @@ func (j *batcher) depart(d *departure) {
 	now := time.Now()
 	var leaving []*group
 	skips := d.skipped < maxTicks-1 && countBehind(d.groups) >= max(manySaves, len(d.groups)/2+1)
+	if skips {
+		j.skippedTicks.Add(1)
+	}
 	for _, g := range d.groups {
 		if g.hold == untilTick {
 			g.stream.tick(now, &j.crowd)

@@ -76,7 +76,7 @@ func (s *leavingStore) Put(ctx context.Context, name string, data []byte) error 
 
 func TestAllNodesBlocksLeaveOnTheSameTicks(t *testing.T) {
 	const length = 10 * time.Second
-	// These are the ticks of docs/ingest.md.
+	// These are the ticks of docs/internals/ingest.md.
 	for period, every := range map[time.Duration]time.Duration{50 * time.Millisecond: 250 * time.Millisecond, time.Second: 10 * time.Millisecond} {
 		simtime.Test(t, func(t *testing.T) {
 			c := newCluster(t)

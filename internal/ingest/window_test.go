@@ -106,7 +106,7 @@ func each(tenants, batches int) []int { return slices.Repeat([]int{batches}, ten
 
 func TestAnOverloadedNodeKeepsItsRateAndSharesIt(t *testing.T) {
 	const tenants, usual = 130, 5 // which takes 94% of the processor
-	// docs/ingest.md gives this bound.
+	// docs/internals/ingest.md gives this bound.
 	const longest = 2 * time.Second
 	for _, times := range []int{2, 4} {
 		inBothOrders(t, func(t *testing.T, n *busyNode) {

@@ -14,10 +14,10 @@ func TestUpRemembersWhetherToCode(t *testing.T) {
 	dir := t.TempDir()
 	shape := cluster.Shape{Shards: 1, Replicas: 1, KeyWindow: time.Hour, Counts: map[cluster.Role]int{cluster.Log: 1, cluster.Blob: 1}}
 	for i, step := range []struct{ flag, want *bool }{{nil, nil}, {new(false), new(false)}, {nil, new(false)}, {new(true), new(true)}} {
-		claims := portClaims{}
+		reserved := portReservations{}
 		shape.Tuning.ErasureCoding = step.flag
-		file, err := openTopology(t.Context(), dir, UpConfig{Shape: shape}, claims, slog.New(slog.DiscardHandler))
-		claims.release()
+		file, err := openTopology(t.Context(), dir, UpConfig{Shape: shape}, reserved, slog.New(slog.DiscardHandler))
+		reserved.release()
 		if err != nil || !reflect.DeepEqual(file.ErasureCoding, step.want) {
 			t.Fatalf("start %d has another setting, or %v", i, err)
 		}

@@ -20,11 +20,11 @@ func TestACopyOfAFolderCannotReachTheOriginalsBlobs(t *testing.T) {
 		}
 	}
 	open := func(dir, blobStore string, originalIsGone bool) (*cluster.File, error) {
-		claims := portClaims{}
-		defer claims.release()
+		reserved := portReservations{}
+		defer reserved.release()
 		counts := map[cluster.Role]int{cluster.Log: 1, cluster.Blob: 1}
 		shape := cluster.Shape{Shards: 1, Replicas: 1, KeyWindow: time.Hour, Counts: counts, BlobStore: blobStore}
-		return openTopology(t.Context(), dir, UpConfig{Shape: shape, OriginalIsGone: originalIsGone}, claims, slog.New(slog.DiscardHandler))
+		return openTopology(t.Context(), dir, UpConfig{Shape: shape, OriginalIsGone: originalIsGone}, reserved, slog.New(slog.DiscardHandler))
 	}
 	copyTo := func(from, to string) string {
 		ok(os.CopyFS(to, os.DirFS(from)))
@@ -82,10 +82,10 @@ func TestACopyOfAFolderCannotReachTheOriginalsBlobs(t *testing.T) {
 }
 
 func openFolder(t *testing.T, dir string) (*cluster.File, error) {
-	claims := portClaims{}
-	defer claims.release()
+	reserved := portReservations{}
+	defer reserved.release()
 	shape := cluster.Shape{Shards: 1, Replicas: 1, KeyWindow: time.Hour, Counts: map[cluster.Role]int{cluster.Log: 1, cluster.Blob: 1}}
-	return openTopology(t.Context(), dir, UpConfig{Shape: shape}, claims, slog.New(slog.DiscardHandler))
+	return openTopology(t.Context(), dir, UpConfig{Shape: shape}, reserved, slog.New(slog.DiscardHandler))
 }
 
 func TestACopyThatSharesANodesFilesIsRefused(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"os"
 	"runtime"
 	"syscall"
+	"time"
 )
 
 const (
@@ -38,4 +39,16 @@ func giveWay(pid, nice int) {
 func isCrowd(nodes int) bool {
 	const leastNodes, nodesPerCore = 48, 4
 	return nodes >= leastNodes && nodes > nodesPerCore*runtime.GOMAXPROCS(0)
+}
+
+// timerSlack is how late the node's sleeps may end, or zero for the system's default. Each call that a
+// storage node makes to its disk starts the runtime's monitor on its naps. See journal/taking-cost-back.md.
+func (p *process) timerSlack() time.Duration {
+	switch {
+	case p.inCrowd:
+		return time.Millisecond
+	case p.node.Role.Stores():
+		return time.Millisecond / 4
+	}
+	return 0
 }

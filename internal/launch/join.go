@@ -67,7 +67,7 @@ func (j *joiner) try(ctx context.Context) error {
 	}
 
 	// After a power cut, a log node with an old disk learns from its cluster file whom to
-	// ask (docs/log.md). So a log node must be in every file before it holds any replica.
+	// ask (docs/internals/log.md). So a log node must be in every file before it holds any replica.
 	// Other roles are found through the control log, and need not wait for a node that is down.
 	listed, failures := j.nodes.ListOnAll(ctx, members, j.file.AdminToken, outsiders)
 	// Of two hosts that join at once, the one that a member listed second has just learnt of

@@ -13,8 +13,8 @@ import (
 
 // A dead node's port must still be free when the node starts again. So ports
 // come from below the range that kernels use for outgoing connections, and
-// clusters on one machine stay out of each other's by claiming whole blocks.
-// The claim is a UDP socket on the block's first port: it does not get in the
+// clusters on one machine stay out of each other's by reserving whole blocks.
+// A reservation is a UDP socket on the block's first port: it does not get in the
 // way of TCP, needs no shared folder, and ends with its process.
 const (
 	firstPort  = 10240
@@ -23,10 +23,10 @@ const (
 	loopback   = "127.0.0.1"
 )
 
-// portClaims is the blocks that one cluster holds, by their first port.
-type portClaims map[int]net.PacketConn
+// portReservations is the blocks that one cluster holds, by their first port.
+type portReservations map[int]net.PacketConn
 
-func (c portClaims) claim(port int) error {
+func (c portReservations) reserve(port int) error {
 	block := port - port%blockPorts
 	if c[block] != nil {
 		return nil
@@ -39,7 +39,7 @@ func (c portClaims) claim(port int) error {
 	return nil
 }
 
-func (c portClaims) release() {
+func (c portReservations) release() {
 	for block, conn := range c {
 		conn.Close()
 		delete(c, block)
@@ -47,7 +47,7 @@ func (c portClaims) release() {
 }
 
 // assign gives every node new addresses.
-func (c portClaims) assign(f *cluster.File) error {
+func (c portReservations) assign(f *cluster.File) error {
 	var wanted []*string
 	for i := range f.Nodes {
 		wanted = append(wanted, f.Nodes[i].Addresses()...)
@@ -55,25 +55,25 @@ func (c portClaims) assign(f *cluster.File) error {
 	return c.fill(wanted)
 }
 
-// ClaimAddresses returns free loopback addresses, which no cluster on this machine takes until release is called.
-func ClaimAddresses(count int) (addrs []string, release func(), err error) {
+// ReserveAddresses returns free loopback addresses, which no cluster on this machine takes until release is called.
+func ReserveAddresses(count int) (addrs []string, release func(), err error) {
 	addrs = make([]string, count)
 	wanted := make([]*string, count)
 	for i := range addrs {
 		wanted[i] = &addrs[i]
 	}
-	claims := portClaims{}
-	err = claims.fill(wanted)
+	reserved := portReservations{}
+	err = reserved.fill(wanted)
 	if err != nil {
-		claims.release()
+		reserved.release()
 		return nil, nil, err
 	}
-	return addrs, claims.release, nil
+	return addrs, reserved.release, nil
 }
 
-func (c portClaims) fill(wanted []*string) error {
+func (c portReservations) fill(wanted []*string) error {
 	for _, first := range blockOrder(outgoingPorts()) {
-		if c.claim(first) != nil {
+		if c.reserve(first) != nil {
 			continue
 		}
 		for port := first; port < first+blockPorts && len(wanted) > 0; port++ {
@@ -113,14 +113,14 @@ func blockOrder(outgoing int) []int {
 }
 
 // reclaim takes back the addresses that the nodes had before.
-func (c portClaims) reclaim(f *cluster.File) error {
+func (c portReservations) reclaim(f *cluster.File) error {
 	for i := range f.Nodes {
 		for _, addr := range f.Nodes[i].Addresses() {
 			tcp, err := net.ResolveTCPAddr("tcp", *addr)
 			if err != nil {
 				return err
 			}
-			if err := errors.Join(c.claim(tcp.Port), checkFree(*addr)); err != nil {
+			if err := errors.Join(c.reserve(tcp.Port), checkFree(*addr)); err != nil {
 				return err
 			}
 		}

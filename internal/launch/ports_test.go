@@ -6,15 +6,15 @@ import (
 	"github.com/lanternwatch/shardlog/internal/cluster"
 )
 
-// No node listens here, as when all are dead: the claims alone keep clusters apart.
+// No node listens here, as when all are dead: the reservations alone keep clusters apart.
 func TestClustersNeverSharePorts(t *testing.T) {
 	taken := map[string]bool{}
 	for range 40 {
 		file := cluster.New(cluster.Shape{Counts: map[cluster.Role]int{cluster.Query: 30}}, "")
-		claims, rival := portClaims{}, portClaims{}
-		defer claims.release()
+		reserved, rival := portReservations{}, portReservations{}
+		defer reserved.release()
 		defer rival.release()
-		if err := claims.assign(file); err != nil {
+		if err := reserved.assign(file); err != nil {
 			t.Fatal(err)
 		}
 		for _, n := range file.Nodes {

@@ -91,9 +91,9 @@ func Restore(ctx context.Context, cfg RestoreConfig, log *slog.Logger) (restored
 			os.Remove(dir)
 		}
 	}()
-	claims := portClaims{}
-	defer claims.release()
-	if err := claims.assign(file); err != nil {
+	reserved := portReservations{}
+	defer reserved.release()
+	if err := reserved.assign(file); err != nil {
 		return restored, err
 	}
 	if err := file.Validate(); err != nil {

@@ -198,11 +198,7 @@ func (p *process) start(ctx context.Context) (*exec.Cmd, error) {
 	cmd.SysProcAttr = childAttributes()
 	cmd.WaitDelay = stopGrace
 	cmd.Cancel = func() error { return wakeWith(cmd.Process, os.Interrupt) }
-	start := (*exec.Cmd).Start
-	if p.inCrowd {
-		start = startWithSlack
-	}
-	if err := start(cmd); err != nil {
+	if err := startWithSlack(cmd, p.timerSlack()); err != nil {
 		return nil, err
 	}
 	p.pid.Store(int64(cmd.Process.Pid))

@@ -102,9 +102,9 @@ func Up(ctx context.Context, cfg UpConfig, log *slog.Logger) error {
 		return fmt.Errorf("%w: choose another address with --listen", err)
 	}
 	defer listener.Close()
-	claims := portClaims{}
-	defer claims.release()
-	file, err := openTopology(ctx, dir, cfg, claims, log)
+	reserved := portReservations{}
+	defer reserved.release()
+	file, err := openTopology(ctx, dir, cfg, reserved, log)
 	if err != nil {
 		return err
 	}
@@ -260,11 +260,11 @@ func lockDir(ctx context.Context, dir string) (*os.File, error) {
 }
 
 // openTopology founds the cluster, or brings back the one that dir holds.
-func openTopology(ctx context.Context, dir string, cfg UpConfig, claims portClaims, log *slog.Logger) (*cluster.File, error) {
+func openTopology(ctx context.Context, dir string, cfg UpConfig, reserved portReservations, log *slog.Logger) (*cluster.File, error) {
 	path, shape := filepath.Join(dir, TopologyName), cfg.Shape
 	file, err := cluster.Load(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return found(dir, shape, claims)
+		return found(dir, shape, reserved)
 	}
 	if err == nil && !cfg.OriginalIsGone {
 		err = separateCopy(dir, file, log)
@@ -282,10 +282,10 @@ func openTopology(ctx context.Context, dir string, cfg UpConfig, claims portClai
 	for i, n := range file.Nodes {
 		file.Nodes[i].Dir = filepath.Join(dir, n.Name) // the folder may have been moved or copied
 	}
-	if err := patiently(ctx, func() error { return claims.reclaim(file) }); err != nil {
+	if err := patiently(ctx, func() error { return reserved.reclaim(file) }); err != nil {
 		log.Warn("the nodes get new ports", "because", err)
-		claims.release()
-		if err := claims.assign(file); err != nil {
+		reserved.release()
+		if err := reserved.assign(file); err != nil {
 			return nil, err
 		}
 	}
@@ -321,7 +321,7 @@ func checkShape(file *cluster.File, shape cluster.Shape, asked map[string]bool) 
 
 // found formats the nodes' folders. The topology gets its name last, so a
 // founding that was cut short is known never to have served, and is done over.
-func found(dir string, shape cluster.Shape, claims portClaims) (*cluster.File, error) {
+func found(dir string, shape cluster.Shape, reserved portReservations) (*cluster.File, error) {
 	path := filepath.Join(dir, TopologyName)
 	if err := node.CheckRestoreFinished(dir); err != nil {
 		return nil, err
@@ -340,7 +340,7 @@ func found(dir string, shape cluster.Shape, claims portClaims) (*cluster.File, e
 			return nil, fmt.Errorf("%s holds data but %s is missing: restore it, or use another folder", n.Dir, path)
 		}
 	}
-	if err := claims.assign(file); err != nil {
+	if err := reserved.assign(file); err != nil {
 		return nil, err
 	}
 	if err := file.Save(draft); err != nil {

@@ -61,13 +61,9 @@ func machineMemory() int64 {
 // limitMemory has the collector keep to the budget, less what the runtime does
 // not count: the binary and the SQL parser's C heap. A small budget also means
 // few processors. The runtime's own environment variables win, for experiments.
-func limitMemory(role cluster.Role, budget int64) {
-	// A tenth of a small budget is far less than the binary's pages.
-	margin := max(budget/10, min(budget/5, restingBytes))
-	if role == cluster.Ingest {
-		// The limit is soft, and one body's buffer can pass it by 64 MiB at a stroke.
-		margin = max(margin, min(budget/5, 128<<20))
-	}
+func limitMemory(budget int64) {
+	// The binary's pages come to 65 MiB once all are in use. And the limit is soft: one buffer can pass it by as much at a stroke.
+	margin := max(budget/10, min(budget/5, 128<<20))
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(budget - margin)
 	}

@@ -235,7 +235,7 @@ func load(cfg Config, logger *slog.Logger) (*node, error) {
 	if n.memory < minBudgetBytes {
 		return nil, fmt.Errorf("a node needs at least %d MiB of memory", minBudgetBytes>>20)
 	}
-	limitMemory(self.Role, n.memory)
+	limitMemory(n.memory)
 	n.metrics.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewGoCollector())
 	promauto.With(n.metrics).NewGauge(prometheus.GaugeOpts{
 		Name: "shardlog_memory_budget_bytes", Help: "The memory that this process keeps to.",

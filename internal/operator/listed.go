@@ -20,7 +20,7 @@ type ListedNodes struct {
 }
 
 // CheckListed refuses a new log node that another's cluster file lacks. On an old disk, that one
-// would not know to ask it where the logs have gone (docs/log.md). One that is silent holds up nothing.
+// would not know to ask it where the logs have gone (docs/internals/log.md). One that is silent holds up nothing.
 func (o *Operator) CheckListed(ctx context.Context, m cluster.Member) error {
 	known := slices.ContainsFunc(o.View.Members(), func(other control.Member) bool { return other.Name == m.Name })
 	if m.Role != cluster.Log || known {

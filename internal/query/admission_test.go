@@ -24,7 +24,7 @@ func TestRulesPassAFullGateAndFullMemoryOnEveryNode(t *testing.T) {
 	for _, n := range c.nodes {
 		c.must(n.gate.Enter(t.Context(), id, admit.Repeating, 1))
 		for size := n.memory.Largest(); size > 0; size /= 2 {
-			for n.memory.Open(id, admit.Repeating, 0).Claim(size) {
+			for n.memory.Open(id, admit.Repeating, 0).ChargeAhead(size) {
 			}
 		}
 	}

@@ -69,7 +69,7 @@ type Request struct {
 	onePass bool
 	// instalments is set for each of the queries that an answer in instalments takes.
 	instalments *instalments
-	// foreseen has the query get its views, and no answer.
+	// foreseen only announces the query, so that its views are built. It returns no rows.
 	foreseen bool
 	// explained, if set, is given the plan of a scan in place of running it.
 	explained func(context.Context, leaf.Request, *sql.Plan) error

@@ -124,7 +124,7 @@ func (e *execution) gather(ctx context.Context, ifWhole bool, shards []logtypes.
 	if err := e.node.awaitOpen(ctx); err != nil {
 		return nodeReplies{}, err
 	}
-	if err := e.node.claimPermit(ctx, len(asked)); err != nil {
+	if err := e.node.takePermit(ctx, len(asked)); err != nil {
 		return nodeReplies{}, err
 	}
 	got, err := e.ask(ctx, ifWhole && len(missing) == 0, asked)

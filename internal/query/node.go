@@ -12,7 +12,7 @@
 //	activity      running and slow queries, and processor time, by tenant
 //	memo    a bounded map for what is cheap to lose
 //
-// docs/queries.md is the operator's view.
+// docs/internals/queries.md is the operator's view.
 package query
 
 import (

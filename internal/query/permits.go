@@ -137,8 +137,8 @@ func (n *Node) withPermits(ctx context.Context, tenant TenantID) (_ context.Cont
 	}
 }
 
-// claimPermit returns errNoPermit if a read of that many shards must not begin.
-func (n *Node) claimPermit(ctx context.Context, shards int) error {
+// takePermit returns errNoPermit if a read of that many shards must not begin.
+func (n *Node) takePermit(ctx context.Context, shards int) error {
 	permits, needed := ctx.Value(permitsKey{}).(*callPermits)
 	if !needed {
 		return nil
@@ -166,7 +166,7 @@ func (n *Node) claimPermit(ctx context.Context, shards int) error {
 
 // giveBack ends a permit, and reports whether it had been taken.
 func (n *Node) giveBack(t *permit, outcome limit.Outcome) bool {
-	t.once.Do(func() {}) // This waits for a claim that is under way, and prevents a later one.
+	t.once.Do(func() {}) // This waits for a permit that is being taken, and prevents a later one.
 	if t.id == 0 {
 		return false
 	}

@@ -61,21 +61,25 @@ func (h *savedHistory) askAll() {
 	}
 }
 
-// awaitSlices repeats the queries until one slice has all of their results for all of the history.
+// awaitSlices repeats the queries until each one's result is in a slice of all of the history.
 func (h *savedHistory) awaitSlices(except ...*shard.Slice) {
 	h.Helper()
+	history := shard.Interval{From: logtypes.Time(historyStart), To: logtypes.Time(historyEnd)}
 	for {
 		saved := h.count(tally.SliceSaved)
 		all := h.snapshot(h.shard).Slices
 		whole := slices.ContainsFunc(all, func(s *shard.Slice) bool {
 			known := slices.ContainsFunc(except, func(old *shard.Slice) bool { return old.Blob == s.Blob })
-			return !known && s.Times == shard.Interval{From: logtypes.Time(historyStart), To: logtypes.Time(historyEnd)}
+			return !known && s.Times == history
 		})
-		results := 0
+		results, inWhole := 0, 0
 		for _, s := range all {
 			results += len(s.Results)
+			if s.Times == history {
+				inWhole += len(s.Results)
+			}
 		}
-		if whole && results == len(h.texts) {
+		if whole && results == len(h.texts) && inWhole == results {
 			return
 		}
 		h.eventually("another slice is saved", func() bool {

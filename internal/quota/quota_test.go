@@ -12,7 +12,7 @@ import (
 )
 
 func TestEveryLimitIsDocumented(t *testing.T) {
-	for file, form := range map[string]string{"quotas.md": "| `%s` |", "openapi.yaml": " %s: {"} {
+	for file, form := range map[string]string{"operations/quotas.md": "| `%s` |", "reference/openapi.yaml": " %s: {"} {
 		text, err := os.ReadFile("../../docs/" + file)
 		if err != nil {
 			t.Fatal(err)

@@ -217,7 +217,7 @@ func New(cfg Config, logger *slog.Logger, reg prometheus.Registerer) *Node {
 	n.deleter.store, n.deleter.gap = cfg.Blobs, n.timing.deleteGap
 	n.worker = worker.New(replay.Config{
 		Log: n.client.Clocked(), Blobs: cfg.Blobs, Layout: cfg.Layout, Name: cfg.Name, Hurry: cfg.Hurry, Logger: logger, Metrics: reg,
-	}, cfg.Members)
+	}, cfg.Members, worker.Everything)
 	promauto.With(reg).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "shardlog_given_up_shards", Help: "Shards that keep the blocks which an accepted loss gave up.",
 	}, func() float64 {

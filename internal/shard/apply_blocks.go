@@ -101,11 +101,12 @@ func (c *Catalog) removeListed(d *Dataset, ids []BlockID) []*Block {
 // live block is wholly hidden between records, so hides need only look at what is new.
 func (c *Catalog) removeHidden(d *Dataset, hides func(*Block) bool) {
 	if removed := c.removeBlocks(d, hides); len(removed) > 0 {
-		d.hidden = slices.Clone(d.hidden)
+		hidden := slices.Clone(d.hidden.all())
 		for _, b := range removed {
-			d.hidden = append(d.hidden, hiddenBlock{b.ID, c.Position})
+			hidden = append(hidden, hiddenBlock{b.ID, c.Position})
 		}
-		slices.SortFunc(d.hidden, func(a, b hiddenBlock) int { return cmp.Compare(a.id, b.id) })
+		slices.SortFunc(hidden, func(a, b hiddenBlock) int { return cmp.Compare(a.id, b.id) })
+		d.hidden.set(hidden)
 	}
 	c.tidy(d)
 }

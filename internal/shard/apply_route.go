@@ -12,7 +12,7 @@ func (c *Catalog) accepts(id DatasetID, d *Dataset, key Key) bool {
 		return true
 	}
 	giver := c.layout.Owner(id, key, d.Route.From)
-	return giver == c.shard || contains(d.opened, giver)
+	return giver == c.shard || contains(d.opened.all(), giver)
 }
 
 func (r *Configure) apply(c *Catalog) Verdict {
@@ -31,7 +31,8 @@ func (r *Configure) apply(c *Catalog) Verdict {
 		if d.Route.Changing() {
 			return void(Busy)
 		}
-		d.Route, d.opened = Route{d.Route.Change + 1, d.Route.To, r.Width}, nil
+		d.Route = Route{d.Route.Change + 1, d.Route.To, r.Width}
+		d.opened.set(nil)
 		// Queries must read a new shard before it can take a batch.
 		d.Span = max(d.Span, c.layout.Span(r.Width))
 	}
@@ -47,7 +48,8 @@ func (r *Adopt) apply(c *Catalog) Verdict {
 	// A change begins only when the one before has finished, so hearing of a
 	// later one, or of this one's end, makes the list of givers needless.
 	if r.Route.Change > d.Route.Change || !r.Route.Changing() {
-		d.Route, d.opened = r.Route, nil
+		d.Route = r.Route
+		d.opened.set(nil)
 	}
 	var v Verdict
 	if r.Settings.Version > d.Settings.Version {
@@ -59,7 +61,7 @@ func (r *Adopt) apply(c *Catalog) Verdict {
 		}
 		// During a drop they are still to be handed over, and its delete takes them.
 		if r.Settings.LastDrop > d.Settings.Version && !r.Settings.Dropping {
-			d.sources = sourceTable{}
+			d.sources = nil
 		}
 		v.Emptied = c.takeSettings(d, r.Settings)
 	}
@@ -71,7 +73,7 @@ func (r *Adopt) apply(c *Catalog) Verdict {
 // the keys its own table is the newer one, and a late copy must not touch it.
 func (r *Open) awaited(d *Dataset) bool {
 	return r.Route.Change > d.Route.Change ||
-		r.Route.Change == d.Route.Change && d.Route.Changing() && !contains(d.opened, r.Giver)
+		r.Route.Change == d.Route.Change && d.Route.Changing() && !contains(d.opened.all(), r.Giver)
 }
 
 func (r *Open) apply(c *Catalog) Verdict {
@@ -79,8 +81,8 @@ func (r *Open) apply(c *Catalog) Verdict {
 	v := r.Adopt.apply(c)
 	if awaited && r.Last {
 		d := c.datasets[r.Dataset]
-		i, _ := slices.BinarySearch(d.opened, r.Giver)
-		d.opened = slices.Insert(slices.Clone(d.opened), i, r.Giver)
+		i, _ := slices.BinarySearch(d.opened.all(), r.Giver)
+		d.opened.set(slices.Insert(slices.Clone(d.opened.all()), i, r.Giver))
 	}
 	return v
 }
@@ -90,7 +92,8 @@ func (r *Converge) apply(c *Catalog) Verdict {
 	if !c.isHome(r.Dataset) || r.Version != d.Settings.Version || !d.Converging() {
 		return void(Stale)
 	}
-	d.Converged, d.Route.From, d.opened = r.Version, d.Route.To, nil
+	d.Converged, d.Route.From = r.Version, d.Route.To
+	d.opened.set(nil)
 	return c.commit(r.Dataset, d)
 }
 

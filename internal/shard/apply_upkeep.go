@@ -74,7 +74,7 @@ func (r *Collected) apply(c *Catalog) Verdict {
 		if !r.KeepRetired && !slices.Contains(r.Except, id) {
 			c.dropRetired(id, d, r.Through)
 		}
-		d.hidden = without(d.hidden, func(h hiddenBlock) bool { return h.at <= r.Through })
+		d.hidden.set(without(d.hidden.all(), func(h hiddenBlock) bool { return h.at <= r.Through }))
 	}
 	if r.AfterDrop {
 		c.hastenText()

@@ -306,7 +306,7 @@ func (m *Machine) recount() {
 			fieldBytes += f.Bytes()
 		}
 		count(id.Tenant, StockFields, fieldBytes)
-		count(id.Tenant, StockKeys, sourceBytes*int64(len(d.sources.byKey)))
+		count(id.Tenant, StockKeys, sourceBytes*int64(len(d.sourceTable().byKey)))
 		count(id.Tenant, StockDeletes, d.unerasedBytes(max(m.catalog.layout.Span(d.Route.To), 1)))
 	}
 	for id, size := range m.rules.Sizes {

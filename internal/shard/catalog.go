@@ -119,7 +119,7 @@ func NewCatalog(layout Layout, shard logtypes.Shard) *Catalog {
 // blocks, and does not exist.
 func (c *Catalog) Dataset(id DatasetID) Dataset {
 	d := *c.lookup(id)
-	d.sources = sourceTable{}
+	d.sources = nil
 	return d
 }
 
@@ -131,8 +131,8 @@ func (c *Catalog) Datasets() []DatasetID {
 	return slices.SortedFunc(maps.Keys(c.datasets), DatasetID.compare)
 }
 
-// datasetsWith lists, in order, those for which has holds.
-func (c *Catalog) datasetsWith(has func(*Dataset) bool) (ids []DatasetID) {
+// DatasetsWith lists, in order, those for which has holds.
+func (c *Catalog) DatasetsWith(has func(*Dataset) bool) (ids []DatasetID) {
 	for id, d := range c.datasets {
 		if has(d) {
 			ids = append(ids, id)

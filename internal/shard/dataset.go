@@ -208,8 +208,8 @@ type Dataset struct {
 	// Summaries are by set, and then as SummariesOf gives them. SummarySets are by ID.
 	Summaries   []*Summary
 	SummarySets []*SummarySet
-	wishes      *[]Wish       // or nil
-	tombstones  *[]*Tombstone // or nil
+	wishes      rareList[Wish]
+	tombstones  rareList[*Tombstone]
 	// Hastened is the position up to which deletes are to be erased without waiting.
 	Hastened logtypes.Position
 	// Announcement is a delete that is expected soon, or nil. It hides nothing.
@@ -227,21 +227,21 @@ type Dataset struct {
 	// keepsFields is set by every record of this build that can remove the last block.
 	// Earlier builds forgot Fields with that block, and their records replay as they did.
 	keepsFields bool
-	fieldsSince logtypes.Position // since when no field has been doubted or dropped; zero before the first batch
-	opened      []logtypes.Shard  // givers whose keys have arrived in this Route.Change
-	forgotten   logtypes.Position // the latest delete dropped from Deletes
-	emptiedBy   uint64            // the latest generation that took blocks from here
-	origin      *origin           // or nil
-	// doubtedFields, ascending, are among Fields, and no batch since fieldsSince has had them: see ForgetFields.
-	doubtedFields []string
 	// nameBytes is the length of all the names in Fields.
-	nameBytes int
+	nameBytes   int32
+	fieldsSince logtypes.Position        // since when no field has been doubted or dropped; zero before the first batch
+	opened      rareList[logtypes.Shard] // givers whose keys have arrived in this Route.Change
+	forgotten   logtypes.Position        // the latest delete dropped from Deletes
+	emptiedBy   uint64                   // the latest generation that took blocks from here
+	origin      *origin                  // or nil
+	// doubtedFields, ascending, are among Fields, and no batch since fieldsSince has had them: see ForgetFields.
+	doubtedFields rareList[string]
 	// hidden lists blocks that left because all their rows were deleted, so
 	// that a compaction which read them can still commit.
-	hidden []hiddenBlock // by ID
+	hidden rareList[hiddenBlock] // by ID
 	// zones index Blocks by time. Whoever changes Blocks in a copy may only leave some out.
-	zones   []zone
-	sources sourceTable
+	zones   rareList[zone]
+	sources *sourceTable // or nil
 }
 
 type hiddenBlock struct {
@@ -317,7 +317,7 @@ func (d *Dataset) find(id BlockID) (int, bool) {
 func compareBlock(b *Block, id BlockID) int { return cmp.Compare(b.ID, id) }
 
 func (d *Dataset) wasHidden(id BlockID) bool {
-	_, ok := slices.BinarySearchFunc(d.hidden, id, func(h hiddenBlock, id BlockID) int { return cmp.Compare(h.id, id) })
+	_, ok := slices.BinarySearchFunc(d.hidden.all(), id, func(h hiddenBlock, id BlockID) int { return cmp.Compare(h.id, id) })
 	return ok
 }
 
@@ -361,9 +361,9 @@ func (d *Dataset) addFields(fields []Field) {
 	d.Fields, d.nameBytes = merged, d.nameBytes+nameBytes(added)
 }
 
-func nameBytes(fields []Field) (bytes int) {
+func nameBytes(fields []Field) (bytes int32) {
 	for _, f := range fields {
-		bytes += len(f.Name)
+		bytes += int32(len(f.Name))
 	}
 	return bytes
 }
@@ -380,5 +380,6 @@ func (d *Dataset) tidy(at logtypes.Position) {
 }
 
 func (d *Dataset) forgetFields() {
-	d.Fields, d.nameBytes, d.FieldsTruncated, d.fieldsSince, d.doubtedFields = nil, 0, false, 0, nil
+	d.Fields, d.nameBytes, d.FieldsTruncated, d.fieldsSince = nil, 0, false, 0
+	d.doubtedFields.set(nil)
 }

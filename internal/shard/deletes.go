@@ -88,7 +88,7 @@ func (r *Delete) apply(c *Catalog) Verdict {
 		c.setExpiry(d, Expiry{})
 	}
 	if r.DropVersion != 0 {
-		d.sources.drop(max(c.Time, r.Call.Latest))
+		d.sourceTable().drop(max(c.Time, r.Call.Latest))
 		d.origin = nil
 		c.dropAllTombstones(d)
 	}

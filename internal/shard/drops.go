@@ -73,7 +73,7 @@ func (c *Catalog) clear(d *Dataset) {
 	c.dropAllTombstones(d)
 	d.forgetFields()
 	c.setExpiry(d, Expiry{})
-	d.sources.drop(c.Time)
+	d.sourceTable().drop(c.Time)
 	d.origin = nil
 }
 

@@ -53,7 +53,7 @@ func (q *AskBlocks) ask(c *codec.Codec) {
 func (q *AskBlocks) answer(m *Machine) {
 	d := m.catalog.lookup(q.Dataset)
 	q.Found = d.Excerpt(slices.Collect(d.BlocksBetween(q.First, q.Last)))
-	q.Found.setTombstones(without(d.Tombstones(), func(t *Tombstone) bool { return t.Times.Last < q.First || q.Last < t.Times.First }))
+	q.Found.tombstones.set(without(d.Tombstones(), func(t *Tombstone) bool { return t.Times.Last < q.First || q.Last < t.Times.First }))
 	if len(q.Found.Tombstones()) > 0 || slices.ContainsFunc(q.Found.Blocks, func(b *Block) bool { return b.HasIDs }) {
 		q.Horizon = m.horizon(cmp.Or(m.memories[q.Dataset], &memory{}), m.catalog.KeyWindow)
 	}

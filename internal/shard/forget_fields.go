@@ -36,13 +36,14 @@ func (r *ForgetFields) apply(c *Catalog) Verdict {
 		return void(Stale)
 	case r.Doubted == 0:
 		// A late copy must not bring back a name that has been forgotten.
-		d.doubtedFields = without(r.Names, func(name string) bool { return d.FieldTypes(name)&^Unlisted == 0 })
+		d.doubtedFields.set(without(r.Names, func(name string) bool { return d.FieldTypes(name)&^Unlisted == 0 }))
 		d.fieldsSince = c.Position
 	default:
-		forgotten := without(r.Names, func(name string) bool { return !contains(d.doubtedFields, name) })
+		forgotten := without(r.Names, func(name string) bool { return !contains(d.doubtedFields.all(), name) })
 		d.Fields = without(d.Fields, func(f Field) bool { return contains(forgotten, f.Name) })
 		c.forgetSummarized(d, forgotten)
-		d.nameBytes, d.doubtedFields = nameBytes(d.Fields), nil
+		d.nameBytes = nameBytes(d.Fields)
+		d.doubtedFields.set(nil)
 		c.noteTextDropped()
 	}
 	return c.commit(r.Dataset, d)
@@ -50,12 +51,12 @@ func (r *ForgetFields) apply(c *Catalog) Verdict {
 
 // liftDoubts is for the sorted fields of a new block.
 func (d *Dataset) liftDoubts(fields []Field) {
-	d.doubtedFields = without(d.doubtedFields, func(name string) bool {
+	d.doubtedFields.set(without(d.doubtedFields.all(), func(name string) bool {
 		_, listed := slices.BinarySearchFunc(fields, name, compareField)
 		return listed
-	})
+	}))
 }
 
 func (d *Dataset) doubtedFieldsSection() codec.Section {
-	return codec.Optional(tagDoubtedFields, len(d.doubtedFields) > 0, func(c *codec.Codec) { codec.List(c, &d.doubtedFields, (*codec.Codec).Text) })
+	return codec.Optional(tagDoubtedFields, len(d.doubtedFields.all()) > 0, func(c *codec.Codec) { d.doubtedFields.codeEach(c, (*codec.Codec).Text) })
 }

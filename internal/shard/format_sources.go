@@ -89,6 +89,16 @@ func codeSources(c *codec.Codec, sources *[]*Source) {
 	codec.List(c, sources, func(c *codec.Codec, s **Source) { codec.Pointee(c, s).code(c) })
 }
 
+// sourceSections decode into a table that the dataset keeps only if they are there.
+func (d *Dataset) sourceSections() []codec.Section {
+	t := d.sourceTable()
+	keep := func() { d.sources = t }
+	return []codec.Section{
+		t.section().WhenDecoded(keep), t.ends.section().WhenDecoded(keep),
+		incarnationsSection(&t.byKey), patchworksSection(&t.byKey), sharpSection(&t.byKey),
+	}
+}
+
 func (t *sourceTable) section() codec.Section {
 	return codec.Optional(tagSources, len(t.byKey) > 0 || t.dropped != 0, func(c *codec.Codec) {
 		codeSources(c, &t.byKey)

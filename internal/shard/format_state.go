@@ -35,9 +35,9 @@ func (d *Dataset) code(c *codec.Codec) {
 	c.Flag(&d.FieldsTruncated)
 	codec.Number(c, &d.RowsIngested)
 	codec.Number(c, &d.fieldsSince)
-	codeAscending(c, &d.opened)
+	d.opened.code(c, codeAscending)
 	codec.Number(c, &d.forgotten)
-	codec.List(c, &d.hidden, func(c *codec.Codec, h *hiddenBlock) {
+	d.hidden.codeEach(c, func(c *codec.Codec, h *hiddenBlock) {
 		codec.Number(c, &h.id)
 		codec.Number(c, &h.at)
 	})
@@ -69,7 +69,7 @@ func (d *Dataset) sections() []codec.Section {
 		codec.Optional(tagEmptiedBy, d.emptiedBy != 0, func(c *codec.Codec) { codec.Number(c, &d.emptiedBy) }),
 	)
 	all = append(all, d.summarySections()...)
-	return codec.ByTag(append(append(all, d.vectorSections()...), d.sliceSection(), d.sources.section(), incarnationsSection(&d.sources.byKey), d.sources.ends.section(), patchworksSection(&d.sources.byKey), sharpSection(&d.sources.byKey)))
+	return codec.ByTag(append(slices.Concat(all, d.vectorSections(), d.sourceSections()), d.sliceSection()))
 }
 
 func codePredicate(c *codec.Codec, p *Predicate) {
@@ -194,7 +194,7 @@ func (m *Machine) code(c *codec.Codec) {
 	codec.List(c, &m.marks, codeCheckpoint)
 	all := append(m.catalog.sections(), perDataset(tagMemories, m.memories, (*memory).sections))
 	all = append(all, codec.Optional(tagTenants, !m.rules.IsEmpty(), m.rules.Code), codec.Optional(tagAudits, len(m.audits) > 0, m.codeAudits))
-	all = append(all, listSection(&m.requiredList), m.rules.SilencesAndTrails())
+	all = append(all, listSection(&m.requiredList), m.rules.SilencesAndTrails(), m.rules.NamedTargets())
 	all = append(all, m.calls.Sections(tagCall, tagWholeHash)...)
 	all = append(append(all, m.serviceSection(), m.stalledCalls.section(), m.pastTablesSection()), m.rollbackSections()...)
 	c.Sections(codec.ByTag(all)...)

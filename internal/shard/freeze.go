@@ -27,8 +27,8 @@ func (m *Machine) SnapshotBytes() int {
 		for _, s := range d.Slices {
 			bytes += perSlice + perSliceItem*(len(s.Blocks)+len(s.Results))
 		}
-		bytes += int(d.unerasedBytes(1)) + perField*len(d.Fields) + d.nameBytes + sourceBytes*len(d.sources.byKey)
-		for _, name := range d.doubtedFields {
+		bytes += int(d.unerasedBytes(1)) + perField*len(d.Fields) + int(d.nameBytes) + sourceBytes*len(d.sourceTable().byKey)
+		for _, name := range d.doubtedFields.all() {
 			bytes += perField + len(name)
 		}
 	}

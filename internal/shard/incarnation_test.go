@@ -84,6 +84,15 @@ func (l lives) define(text string, addresses ...rules.Address) {
 	l.put(Applied, text, addresses...)
 	l.do(&rules.PutDashboard{Tenant: 7, Name: "d", Seen: l.last, Document: text})
 	l.do(l.silence(text))
+	l.do(l.target(text))
+}
+
+func (l lives) target(text string) *rules.PutTarget {
+	r := &rules.PutTarget{Tenant: 7, Name: "t", Seen: l.last}
+	if text != "" {
+		r.Address = rules.Address{Type: rules.Webhook, URL: text}
+	}
+	return r
 }
 
 func (l lives) silence(text string) *rules.PutSilence {
@@ -127,9 +136,11 @@ func (l lives) shown() string {
 	d, dashboards, silences := l.state(), &rules.AskDashboards{Tenant: 7}, &rules.AskSilences{Tenant: 7}
 	l.machines[0].rules.Answer(dashboards)
 	l.machines[0].rules.Answer(silences)
+	targets := &rules.AskTargets{Tenant: 7}
+	l.machines[0].rules.Answer(targets)
 	rule := l.read()
 	rule.Rule.Touched = 0
-	text, err := json.Marshal([]any{d.Settings, d.Route, d.Exists, d.Blocks, d.Deletes, d.ExpiredIn(d.Blocks[0]), d.Slices, d.Summaries, d.SummarySets, d.Wishes(), d.Fields, d.sources.byKey, rule.Rule, rule.Changes, dashboards, silences})
+	text, err := json.Marshal([]any{d.Settings, d.Route, d.Exists, d.Blocks, d.Deletes, d.ExpiredIn(d.Blocks[0]), d.Slices, d.Summaries, d.SummarySets, d.Wishes(), d.Fields, d.sourceTable().byKey, rule.Rule, rule.Changes, dashboards, silences, targets.Targets})
 	if err != nil {
 		l.t.Fatal(err)
 	}
@@ -149,7 +160,7 @@ func (l lives) heldRecords(adopt Adopt) map[string][]any {
 		DeleteOfDrop(id, d.Settings.Version),
 		&Expire{Dataset: id}, &Reexpire{Dataset: id, Kept: Always}, &ExpireSources{Dataset: id},
 		l.configure(func(s *Settings) { s.Retention = time.Minute }),
-		&adopt, &Open{Adopt: adopt, Last: true}, &TakeSources{Adopt: adopt, Sources: []*Source{d.sources.find(l.source)}},
+		&adopt, &Open{Adopt: adopt, Last: true}, &TakeSources{Adopt: adopt, Sources: []*Source{d.sourceTable().find(l.source)}},
 		&Converge{id, d.Settings.Version}, &Drop{id, d.Settings.Version}, &Enlist{id}, &Hasten{Dataset: id},
 		&Narrow{Dataset: id, Change: d.Route.Change, Span: 1, Fields: []Field{{"old", Number}}, Version: d.Settings.Version},
 		&Announce{Dataset: id, Where: "true"},
@@ -165,7 +176,7 @@ func (l lives) heldRecords(adopt Adopt) map[string][]any {
 		&NoteCall{Call: l.call("dataset")},
 	}, toSource...), "definitions": {
 		&rules.PutRule{Rule: l.id, Seen: l.last, Definition: "late", Addresses: []rules.Address{hook}}, &rules.PutRule{Rule: l.id, Seen: l.last},
-		&rules.PutDashboard{Tenant: 7, Name: "d", Seen: l.last}, l.silence("late"), l.silence(""),
+		&rules.PutDashboard{Tenant: 7, Name: "d", Seen: l.last}, l.silence("late"), l.silence(""), l.target("late"), l.target(""),
 		l.evaluation(`{"n":"late"}`, ""),
 		&rules.Delivered{Rule: l.id, Address: hook, Seq: seq},
 		&rules.EraseLabels{Rule: l.id, Changes: []rules.ErasedChange{{Seq: seq, Labels: "{}"}}, Within: MinEraseWithin},

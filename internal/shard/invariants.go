@@ -94,7 +94,7 @@ func (d *Dataset) brokenInvariant(c *Catalog, id DatasetID) string {
 		return "the read set has every shard that may take a batch"
 	case c.isHome(id) && d.Route.Changing() && !d.Converging():
 		return "a change of width is settled only once its keys have moved"
-	case len(d.opened) > 0 && !d.Route.Changing():
+	case len(d.opened.all()) > 0 && !d.Route.Changing():
 		return "givers are listed only during a change of width"
 	case !slices.IsSortedFunc(d.Fields, func(a, b Field) int { return compareField(a, b.Name) }) || len(d.Fields) > MaxFields:
 		return "fields are sorted by name, and bounded"

@@ -133,7 +133,7 @@ func oldestBlob(uploads []Upload) (name BlobID, ok bool) {
 }
 
 func (m *Machine) judge(record Record) Verdict {
-	if m.AwaitsReconciliation() && changesWhatARoundReads(record) {
+	if m.AwaitsReconciliation() && refusedWhileSuspended(record) {
 		return void(Suspended)
 	}
 	if m.wasPutByAnOldList(record) {

@@ -8,7 +8,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/idempotency"
 )
 
-// Record is one of the pointer types in this file. Each is safe to order any
+// Record is one of the pointer types that kinds.go lists. Each is safe to order any
 // number of times, however late.
 type Record interface {
 	code(*codec.Codec)

@@ -90,7 +90,8 @@ func (m *Machine) StartHistory(start logtypes.Position, r Restoration) {
 	c.Checkpoints, c.Pins, c.Garbage, c.holds = nil, nil, nil, nil
 	c.textDropped, c.textBound, c.ReceiptFiles = 0, 0, nil
 	for _, d := range c.datasets {
-		d.hidden, d.Slices = nil, nil // Retired stays, since an erasure also forgets the names of fields
+		d.Slices = nil // Retired stays, since an erasure also forgets the names of fields
+		d.hidden.set(nil)
 		d.forgetSummaries()
 		c.postponeErasure(d)
 		for i, b := range d.Blocks {
@@ -140,8 +141,8 @@ func (m *Machine) Rewind(now, witnessed logtypes.Time, all []*Machine) {
 		rightly := all[c.layout.Home(id)].rightlyExpired(id, d, stamp, now)
 		d.Expiry.Before = min(d.Expiry.Before, max(rightly, d.Expiry.Before-tooEarly, 0), now)
 		d.Announcement = nil
-		d.sources.rewind()
-		back(&d.sources.dropped, &d.Settings.doubts.batches)
+		d.sourceTable().rewind()
+		back(&d.sourceTable().dropped, &d.Settings.doubts.batches)
 		for i, b := range d.Blocks {
 			rewound := *b
 			back(&rewound.Added, &rewound.Vintage.Earliest, &rewound.Vintage.Latest, &rewound.Vintage.Arrived)

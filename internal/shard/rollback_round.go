@@ -73,9 +73,9 @@ func (m *Machine) AwaitsReconciliation() bool {
 	return m.reconciliation.Unreconciled || m.reconciliation.Suspended
 }
 
-// changesWhatARoundReads reports whether a suspended shard must refuse a record. Deletes
+// refusedWhileSuspended reports whether a suspended shard must refuse a record. Deletes
 // are among them because the home shard's span decides where they are copied to.
-func changesWhatARoundReads(record Record) bool {
+func refusedWhileSuspended(record Record) bool {
 	switch record.(type) {
 	case *Data, *AbortKey, *Delete, *Configure, *Adopt, *Open, *Converge, *Narrow, *Drop, *Advance, *TakeSources, *ForgetSource, *ExpireSources:
 		return true
@@ -220,7 +220,8 @@ func (r *Reconcile) apply(c *Catalog) Verdict {
 	if emptied := c.takeSettings(d, r.Metadata.Settings); emptied && r.Reinstates {
 		c.ingest(d, d.Settings.Table.Value().Block, r.Fields)
 	}
-	d.Route, d.opened = r.Metadata.Route, nil
+	d.Route = r.Metadata.Route
+	d.opened.set(nil)
 	if c.isHome(r.Dataset) {
 		d.Exists, d.Span, d.Converged = r.Metadata.Exists, r.Metadata.Span, r.Metadata.Settings.Version
 	}

@@ -174,7 +174,9 @@ func (m *Machine) adopt(id DatasetID, later *Catalog, hasKeys bool) {
 	// The blobs that only the old state named are left to the search for orphans.
 	live := d.blobs()
 	c.Garbage = without(c.Garbage, func(g Garbage) bool { return live[g.Blob] })
-	d.hidden, d.Slices, d.zones = nil, nil, nil
+	d.Slices = nil
+	d.hidden.set(nil)
+	d.zones.set(nil)
 	d.forgetSummaries()
 	d.Listed = d.Listed || old.Listed
 	for _, b := range d.Blocks {

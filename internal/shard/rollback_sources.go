@@ -164,10 +164,10 @@ func (r *ReconcileSources) judgeRound(m *Machine) Outcome {
 func (r *ReconcileSources) apply(c *Catalog) Verdict {
 	d := c.lookup(r.Dataset)
 	for _, key := range r.Remove {
-		d.sources.remove(key)
+		d.sourceTable().remove(key)
 	}
 	for _, s := range r.Put {
-		d.sources.put(s)
+		d.ownSources().put(s)
 	}
 	return c.commit(r.Dataset, d)
 }

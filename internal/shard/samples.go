@@ -16,7 +16,7 @@ func isSamples(b *Block) bool { return b.IsSamples() }
 
 // HasSamples reports whether any live block is of samples. Results for such blocks can't be added up, since one may repeat another.
 func (d *Dataset) HasSamples() bool {
-	for _, z := range d.zones {
+	for _, z := range d.zones.all() {
 		if !z.hasSamples {
 			continue
 		}

@@ -166,7 +166,7 @@ func (c *Catalog) dropSlicesOf(d *Dataset, removed []*Block) {
 
 // dropOldSlices goes through the datasets in order, since the order of the garbage is part of the state.
 func (c *Catalog) dropOldSlices() {
-	for _, id := range c.datasetsWith(func(d *Dataset) bool { return len(d.Slices) > 0 }) {
+	for _, id := range c.DatasetsWith(func(d *Dataset) bool { return len(d.Slices) > 0 }) {
 		d := c.datasets[id]
 		if c.dropSlices(d, func(s *Slice) bool { return s.Until != 0 && s.Until <= c.Time }) {
 			c.commit(id, d)

@@ -115,6 +115,20 @@ type sourceTable struct {
 	ends    SourceEnds
 }
 
+// sourceTable returns the dataset's, or an empty one that is not kept. To add to it, use ownSources.
+func (d *Dataset) sourceTable() *sourceTable {
+	if d.sources == nil {
+		return new(sourceTable)
+	}
+	return d.sources
+}
+
+// ownSources gives the dataset a table if it has none. Few have, and a shard keeps each dataset for ever.
+func (d *Dataset) ownSources() *sourceTable {
+	d.sources = d.sourceTable()
+	return d.sources
+}
+
 func (t *sourceTable) search(key Key) (int, bool) {
 	return slices.BinarySearchFunc(t.byKey, key, func(s *Source, key Key) int { return bytes.Compare(s.Key[:], key[:]) })
 }
@@ -158,10 +172,10 @@ func (m *Machine) sourceConflicts(id DatasetID, batches []Batch) (out []Conflict
 		d := m.catalog.lookup(id)
 		s := ahead.find(b.Key)
 		if s == nil {
-			s = d.sources.find(b.Key)
+			s = d.sourceTable().find(b.Key)
 		}
 		isNext := s != nil && b.Source.Extend(s) || s == nil && m.mayStart(id, d, b)
-		if isNext && !d.sources.predatesSource(b.try(), b.Key, s) {
+		if isNext && !d.sourceTable().predatesSource(b.try(), b.Key, s) {
 			ahead.put(m.catalog.extended(d, s, b))
 		} else {
 			out = append(out, Conflict{Batch: uint32(i), Clash: Misplaced})
@@ -179,7 +193,7 @@ func (m *Machine) mayStart(id DatasetID, d *Dataset, b *Batch) bool {
 func (c *Catalog) advanceSources(d *Dataset, batches []Batch) {
 	for i := range batches {
 		if b := &batches[i]; b.Source != nil {
-			d.sources.put(c.extended(d, d.sources.find(b.Key), b))
+			d.ownSources().put(c.extended(d, d.sourceTable().find(b.Key), b))
 		}
 	}
 }
@@ -193,7 +207,7 @@ func (c *Catalog) extended(d *Dataset, old *Source, b *Batch) *Source {
 	if old != nil {
 		s = *old
 	} else {
-		s.After = max(b.Source.After, d.sources.ends.of(b.Key))
+		s.After = max(b.Source.After, d.sourceTable().ends.of(b.Key))
 	}
 	if b.Date.EndsBefore(s.After) {
 		s.After = 0 // wrong clocks dated it, and it would keep batches out when that time came
@@ -260,9 +274,9 @@ func (r *TakeSources) apply(c *Catalog) Verdict {
 	v := r.Adopt.apply(c)
 	if awaited {
 		for _, s := range r.Sources {
-			c.datasets[r.Dataset].sources.put(s)
+			c.datasets[r.Dataset].ownSources().put(s)
 		}
-		c.datasets[r.Dataset].sources.ends.merge(r.Ends)
+		c.datasets[r.Dataset].ownSources().ends.merge(r.Ends)
 	}
 	c.reportDependencies(r.Dataset, Dependencies{Needs: r.lastBatches()})
 	return v
@@ -308,17 +322,17 @@ func (m *Machine) forgetSource(r *ForgetSource) Verdict {
 
 func (r *ForgetSource) apply(c *Catalog) Verdict {
 	d := c.lookup(r.Dataset)
-	switch s := d.sources.find(r.Key); {
+	switch s := d.sourceTable().find(r.Key); {
 	case d.Route.Change > r.Change:
 		return void(Stale)
 	case s == nil:
 		return void(NoDataset)
-	case r.Call.IsOvertaken(s.Started) && !r.Call.EndsBefore(s.Started), d.sources.predatesSource(r.Call.Date, r.Key, s):
+	case r.Call.IsOvertaken(s.Started) && !r.Call.EndsBefore(s.Started), d.sourceTable().predatesSource(r.Call.Date, r.Key, s):
 		return void(Late) // it was meant for an earlier source of that name
 	}
-	d.sources.remove(r.Key)
+	d.sourceTable().remove(r.Key)
 	if r.Ends {
-		d.sources.ends.merge(SourceEnds{Recent: []SourceEnd{{r.Key, max(c.Time, r.Call.Latest)}}})
+		d.ownSources().ends.merge(SourceEnds{Recent: []SourceEnd{{r.Key, max(c.Time, r.Call.Latest)}}})
 	}
 	return c.commit(r.Dataset, d)
 }
@@ -344,17 +358,17 @@ func (s *Source) isIdleAt(now logtypes.Time, onlyOutlines bool) bool {
 func (r *ExpireSources) apply(c *Catalog) Verdict {
 	d := c.lookup(r.Dataset)
 	isIdle := func(s *Source) bool { return s.isIdleAt(c.expiryTime(r.Witnessed), r.OnlyOutlines) }
-	if !slices.ContainsFunc(d.sources.byKey, isIdle) {
+	if !slices.ContainsFunc(d.sourceTable().byKey, isIdle) {
 		return void(Stale)
 	}
-	d.sources.byKey = slices.DeleteFunc(d.sources.byKey, isIdle)
+	d.ownSources().byKey = slices.DeleteFunc(d.sourceTable().byKey, isIdle)
 	return c.commit(r.Dataset, d)
 }
 
 // countSources returns how many of a dataset's sources belong to this shard, and whether any copy here is
 // idle. The asker gives a recent time, since a quiet shard's own stands still.
 func (c *Catalog) countSources(id DatasetID, d *Dataset, lately logtypes.Time) (owned int64, anyIdle bool) {
-	for _, s := range d.sources.byKey {
+	for _, s := range d.sourceTable().byKey {
 		if c.layout.Owner(id, s.Key, d.Route.To) == c.shard {
 			owned++
 		}
@@ -383,10 +397,10 @@ func (q *AskSource) answer(m *Machine) {
 	d := m.catalog.lookup(q.Dataset)
 	// A round of reconciliation sets the route first, and moves the sources afterwards.
 	q.Accepts = m.catalog.accepts(q.Dataset, d, q.Key) && !m.AwaitsReconciliation()
-	q.Source, q.Metadata = d.sources.find(q.Key), d.Metadata
-	q.Ended = max(m.sourceForgotten(q.Dataset, q.Key), d.sources.lastEnd(q.Key, q.Source))
+	q.Source, q.Metadata = d.sourceTable().find(q.Key), d.Metadata
+	q.Ended = max(m.sourceForgotten(q.Dataset, q.Key), d.sourceTable().lastEnd(q.Key, q.Source))
 	if m.catalog.isHome(q.Dataset) {
-		q.Ended = max(q.Ended, d.sources.dropped)
+		q.Ended = max(q.Ended, d.sourceTable().dropped)
 	}
 	if q.Key == (Key{}) {
 		q.Origin = m.originOf(d)
@@ -411,12 +425,12 @@ type AskSources struct {
 
 func (q *AskSources) answer(m *Machine) {
 	d := m.catalog.lookup(q.Dataset)
-	from, _ := d.sources.search(q.Cursor)
-	rest := d.sources.byKey[from:]
+	from, _ := d.sourceTable().search(q.Cursor)
+	rest := d.sourceTable().byKey[from:]
 	if len(rest) > SourcesPerPage {
 		q.Next, rest = rest[SourcesPerPage].Key, rest[:SourcesPerPage]
 	} else {
-		q.Ends = d.sources.ends
+		q.Ends = d.sourceTable().ends
 	}
 	q.Route, q.Sources = d.Route, slices.Clone(rest)
 }

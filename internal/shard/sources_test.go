@@ -37,7 +37,7 @@ func TestStoredHistoryOfSources(t *testing.T) {
 	wide := Adopt{id, Settings{Version: 1, Requested: 2}, Route{Change: 1, From: 1, To: 2}}
 	h.add(home, Applied, &Configure{Dataset: id, Settings: wide.Settings, Width: 2})
 	h.add(home, WrongShard, &Advance{id, batch(moves, Offsets{From: 20, To: 21})})
-	take := &TakeSources{Adopt: wide, Giver: home, Sources: []*Source{h.machines[home].catalog.lookup(id).sources.find(moves)}}
+	take := &TakeSources{Adopt: wide, Giver: home, Sources: []*Source{h.machines[home].catalog.lookup(id).sourceTable().find(moves)}}
 	h.add(second, Applied, take)
 	h.add(second, WrongShard, data(batch(moves, Offsets{From: 20, To: 30})))
 	h.add(second, Applied, &Open{Adopt: wide, Giver: home, Last: true})

@@ -14,7 +14,7 @@ import (
 // in the very record that would make that untrue. So every summary in a snapshot is right for that snapshot.
 //
 // Summaries only save work. A reader that has none, or can't read one, scans the blocks.
-// All their records need cluster version 4. docs/summaries.md has the whole.
+// All their records need cluster version 4. docs/internals/summaries.md has the whole.
 
 // A Summary stands for the rows that its Blocks have in its Times, less those that
 // retention hides and those that the deletes up to Through hide. It never changes.
@@ -287,7 +287,8 @@ func (c *Catalog) tidy(d *Dataset) {
 		c.changeSummaries(d, d.pastRetired)
 	}
 	if len(d.Blocks) == 0 {
-		d.SummarySets, d.wishes = nil, nil
+		d.SummarySets = nil
+		d.wishes.set(nil)
 	}
 }
 
@@ -325,8 +326,8 @@ func (d *Dataset) summarySections() []codec.Section {
 		codec.Optional(tagSummarySets, len(d.SummarySets) > 0, func(c *codec.Codec) {
 			codec.List(c, &d.SummarySets, func(c *codec.Codec, set **SummarySet) { codec.Pointee(c, set).code(c) })
 		}),
-		codec.Optional(tagWishes, d.wishes != nil, func(c *codec.Codec) {
-			codec.List(c, codec.Pointee(c, &d.wishes), func(c *codec.Codec, w *Wish) { w.code(c) })
+		codec.Optional(tagWishes, len(d.Wishes()) > 0, func(c *codec.Codec) {
+			d.wishes.codeEach(c, func(c *codec.Codec, w *Wish) { w.code(c) })
 		}),
 	}
 }

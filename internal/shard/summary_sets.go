@@ -80,7 +80,7 @@ func (r *AddSummarySet) code(c *codec.Codec) {
 func (r *AddSummarySet) apply(c *Catalog) Verdict {
 	d := c.lookup(r.Dataset)
 	// What was learned before names were forgotten, by an erasure or a drop, must not bring one back.
-	isOutdated := r.Seen < d.fieldsSince || len(d.doubtedFields) > 0 && r.Set.hasAny(d.doubtedFields)
+	isOutdated := r.Seen < d.fieldsSince || len(d.doubtedFields.all()) > 0 && r.Set.hasAny(d.doubtedFields.all())
 	switch {
 	case len(d.Blocks) == 0 || isOutdated || slices.ContainsFunc(d.SummarySets, func(set *SummarySet) bool { return set.ID > r.Seen }):
 		return void(Stale)
@@ -110,7 +110,7 @@ func (c *Catalog) dropSummarySets(d *Dataset, drop func(*SummarySet) bool) {
 // forgetSummarized takes the names of some fields, ascending, out of the sets and the wishes.
 func (c *Catalog) forgetSummarized(d *Dataset, names []string) {
 	c.dropSummarySets(d, func(set *SummarySet) bool { return set.hasAny(names) })
-	d.setWishes(without(d.Wishes(), func(w Wish) bool { return namesAny(w.Fields, names) }))
+	d.wishes.set(without(d.Wishes(), func(w Wish) bool { return namesAny(w.Fields, names) }))
 }
 
 // A Wish is a table that a query could have been answered from. Compactors decide whether to keep one.
@@ -130,19 +130,7 @@ func (w *Wish) code(c *codec.Codec) {
 }
 
 // Wishes returns the dataset's, the longest unused first.
-func (d *Dataset) Wishes() []Wish {
-	if d.wishes == nil {
-		return nil
-	}
-	return *d.wishes
-}
-
-func (d *Dataset) setWishes(wishes []Wish) {
-	d.wishes = nil
-	if len(wishes) > 0 {
-		d.wishes = &wishes
-	}
-}
+func (d *Dataset) Wishes() []Wish { return d.wishes.all() }
 
 func (d *Dataset) findWish(spec string) int {
 	return slices.IndexFunc(d.Wishes(), func(w Wish) bool { return w.Spec == spec })
@@ -188,6 +176,6 @@ func (r *WishTable) apply(c *Catalog) Verdict {
 		wish.Made = d.Wishes()[i].Made
 	}
 	kept := without(d.Wishes(), func(w Wish) bool { return w.Spec == wish.Spec || w.Used.Add(WishLasts) <= c.Time })
-	d.setWishes(append(slices.Clip(kept[max(len(kept)+1-maxWishes, 0):]), wish))
+	d.wishes.set(append(slices.Clip(kept[max(len(kept)+1-maxWishes, 0):]), wish))
 	return c.commit(r.Dataset, d)
 }

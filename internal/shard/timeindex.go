@@ -29,10 +29,10 @@ type zone struct {
 // indexBlocks brings d.zones up to date. Copies of d share the slice, so it only
 // appends to it or replaces it.
 func (d *Dataset) indexBlocks() {
-	if len(d.zones) > 2*len(d.Blocks)/zoneBlocks {
-		d.zones = nil // Most zones have been emptied by compaction.
+	if len(d.zones.all()) > 2*len(d.Blocks)/zoneBlocks {
+		d.zones.set(nil) // Most zones have been emptied by compaction.
 	}
-	if len(d.Blocks) < zoneBlocks || len(d.zones) > 0 && d.Blocks[len(d.Blocks)-zoneBlocks].ID <= d.zones[len(d.zones)-1].last {
+	if zones := d.zones.all(); len(d.Blocks) < zoneBlocks || len(zones) > 0 && d.Blocks[len(d.Blocks)-zoneBlocks].ID <= zones[len(zones)-1].last {
 		return // Too few are left for a zone, as after most records.
 	}
 	for run := range slices.Chunk(d.Blocks[d.firstUnindexed():], zoneBlocks) {
@@ -44,16 +44,17 @@ func (d *Dataset) indexBlocks() {
 			z.minTime, z.maxTime = min(z.minTime, b.MinTime), max(z.maxTime, b.MaxTime)
 		}
 		z.hasSamples = slices.ContainsFunc(run, isSamples)
-		d.zones = append(d.zones, z)
+		d.zones.set(append(d.zones.all(), z))
 	}
 }
 
 // firstUnindexed returns the place in Blocks of the first that is in no zone.
 func (d *Dataset) firstUnindexed() int {
-	if len(d.zones) == 0 {
+	zones := d.zones.all()
+	if len(zones) == 0 {
 		return 0
 	}
-	i, _ := d.find(d.zones[len(d.zones)-1].last + 1)
+	i, _ := d.find(zones[len(zones)-1].last + 1)
 	return i
 }
 
@@ -70,7 +71,7 @@ func (d *Dataset) BlocksBetween(first, last int64) iter.Seq[*Block] {
 			}
 			return true
 		}
-		for _, z := range d.zones {
+		for _, z := range d.zones.all() {
 			if !overlaps(z.minTime, z.maxTime) {
 				continue
 			}

@@ -28,8 +28,8 @@ func TestTheTimeIndexFindsWhatAWalkWould(t *testing.T) {
 			snapshots = append(snapshots, d)
 		}
 	}
-	if len(d.zones) == 0 || len(d.zones) > 2*len(d.Blocks)/zoneBlocks+1 {
-		t.Errorf("%d blocks have %d zones", len(d.Blocks), len(d.zones))
+	if len(d.zones.all()) == 0 || len(d.zones.all()) > 2*len(d.Blocks)/zoneBlocks+1 {
+		t.Errorf("%d blocks have %d zones", len(d.Blocks), len(d.zones.all()))
 	}
 	for _, s := range snapshots {
 		for range 30 {

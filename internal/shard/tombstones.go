@@ -27,19 +27,7 @@ type Tombstone struct {
 }
 
 // Tombstones returns the dataset's, in the order that they were made.
-func (d *Dataset) Tombstones() []*Tombstone {
-	if d.tombstones == nil {
-		return nil
-	}
-	return *d.tombstones
-}
-
-func (d *Dataset) setTombstones(all []*Tombstone) {
-	d.tombstones = nil
-	if len(all) > 0 {
-		d.tombstones = new(all)
-	}
-}
+func (d *Dataset) Tombstones() []*Tombstone { return d.tombstones.all() }
 
 // IsWhole reports whether the tombstone has yet to be stripped.
 func (t *Tombstone) IsWhole() bool { return t.WholeSince != 0 }
@@ -55,7 +43,7 @@ func (b *Block) AsTombstone(at logtypes.Position, deleted logtypes.Time) *Tombst
 // bury disposes of a block that leaves without being rewritten.
 func (c *Catalog) bury(d *Dataset, b *Block) {
 	if b.HasIDs && !d.whollyExpired(b) {
-		d.setTombstones(append(d.Tombstones(), b.AsTombstone(c.Position, c.Time)))
+		d.tombstones.set(append(d.Tombstones(), b.AsTombstone(c.Position, c.Time)))
 	} else {
 		c.Garbage = append(c.Garbage, Garbage{b.Blob, c.Position})
 	}
@@ -64,7 +52,7 @@ func (c *Catalog) bury(d *Dataset, b *Block) {
 // addTombstones may append in place, as addBlock does.
 func (d *Dataset) addTombstones(marks []Upload, times TimeRange, deleted logtypes.Time) {
 	for _, u := range marks {
-		d.setTombstones(append(d.Tombstones(), &Tombstone{Upload: u, Times: times, Deleted: deleted}))
+		d.tombstones.set(append(d.Tombstones(), &Tombstone{Upload: u, Times: times, Deleted: deleted}))
 	}
 }
 
@@ -91,7 +79,7 @@ func (r *Compaction) addTombstones(d *Dataset) {
 // dropTombstones turns those that drop picks into garbage.
 func (c *Catalog) dropTombstones(d *Dataset, drop func(*Tombstone) bool) {
 	c.postponeErasure(d)
-	d.setTombstones(without(d.Tombstones(), func(t *Tombstone) bool {
+	d.tombstones.set(without(d.Tombstones(), func(t *Tombstone) bool {
 		isDropped := drop(t)
 		if isDropped && !t.Blob.IsUnstored() {
 			c.Garbage = append(c.Garbage, Garbage{t.Blob, c.Position})
@@ -213,7 +201,7 @@ func (d *Dataset) tombstonesSection() codec.Section {
 			codec.Number(c, &t.WholeSince)
 		})
 		if c.Decoding() {
-			d.setTombstones(all)
+			d.tombstones.set(all)
 		}
 	})
 }

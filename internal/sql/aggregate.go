@@ -144,7 +144,7 @@ type AggFunc uint8
 
 // The aggregates. Sum, Avg, PercentileCont and ApproxPercentile take only
 // numbers, as does PercentileDisc in a group that has any; the others take values
-// of every type. All skip NULLs.
+// of every type. All skip NULLs. The order matters: callers compare ranges of these constants.
 const (
 	AggCountRows AggFunc = iota // count(*)
 	AggCount

@@ -73,7 +73,7 @@ func matchedEvents(d sql.Dialect, where string, events []event) string {
 }
 
 // If this fails, an upgrade would bring deleted events back, or delete others. Keep
-// the old behaviour for the old dialect, as docs/formats/README.md says. Only while the current
+// the old behaviour for the old dialect, as docs/internals/formats.md says. Only while the current
 // dialect is unreleased may SHARDLOG_WRITE_DIALECT=1 rewrite its column.
 func TestStoredDeletesKeepTheirMeaning(t *testing.T) {
 	text, err := os.ReadFile(dialectTable)

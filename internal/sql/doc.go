@@ -1,5 +1,5 @@
 // Package sql is the typed plan: a Plan or a delete's Condition, their expressions, and how to
-// evaluate those. The engine needs nothing else. docs/sql.md describes the dialect.
+// evaluate those. The engine needs nothing else. docs/reference/sql.md describes the dialect.
 //
 // Its packages make a plan from text, and none does I/O:
 //

@@ -1,4 +1,4 @@
-// Package summary has the tables that answer aggregations without a scan. It does no I/O, and docs/summaries.md describes it for operators.
+// Package summary has the tables that answer aggregations without a scan. It does no I/O, and docs/internals/summaries.md describes it for operators.
 //
 // A table is a GROUP BY over some events. It has a row for each class: a cell of time, and values of a few fields, its keys. Each class has
 // its count of events, and the states of some aggregates, the table's measures. A plan whose filters and groups read only the keys is

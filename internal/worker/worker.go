@@ -28,6 +28,8 @@ type Worker struct {
 	// Reader follows the worker's shards.
 	Reader *replay.Reader
 	cfg    replay.Config
+	// concerns picks the datasets of a View.
+	concerns func(*shard.Dataset) bool
 
 	// assigning keeps an older decision on a shard from being carried out after a newer one.
 	assigning sync.Mutex
@@ -39,14 +41,18 @@ type Worker struct {
 	due map[logtypes.Shard]time.Time
 }
 
-// New starts following the shards that fall to cfg.Name. Close the Reader.
-func New(cfg replay.Config, members []Member) *Worker {
-	w := &Worker{table: place.NewTable(nil), due: map[logtypes.Shard]time.Time{}}
+// New starts following the shards that fall to cfg.Name. Close the Reader. Its views
+// have the datasets for which concerns holds: a shard keeps dropped ones too, and a view copies each.
+func New(cfg replay.Config, members []Member, concerns func(*shard.Dataset) bool) *Worker {
+	w := &Worker{concerns: concerns, table: place.NewTable(nil), due: map[logtypes.Shard]time.Time{}}
 	cfg.Changed = func(s logtypes.Shard) { w.LookAgain(s, 0) }
 	w.cfg, w.Reader = cfg, replay.New(cfg)
 	w.SetMembers(members)
 	return w
 }
+
+// Everything is the concern of a worker that needs all datasets in its views.
+func Everything(*shard.Dataset) bool { return true }
 
 // SetMembers shares the shards out anew.
 func (w *Worker) SetMembers(members []Member) {
@@ -143,8 +149,10 @@ type Dataset struct {
 func (w *Worker) View(s logtypes.Shard) (v View, ok bool) {
 	ok = w.Reader.Peek(s, func(catalog *shard.Catalog) {
 		v = View{Upkeep: catalog.Upkeep, Shard: s}
-		for _, id := range catalog.Datasets() {
-			v.Datasets = append(v.Datasets, Dataset{id, catalog.Dataset(id)})
+		ids := catalog.DatasetsWith(w.concerns)
+		v.Datasets = make([]Dataset, len(ids))
+		for i, id := range ids {
+			v.Datasets[i] = Dataset{id, catalog.Dataset(id)}
 		}
 	})
 	return v, ok

@@ -79,7 +79,7 @@ func TestACordonedWorkerMakesWayAtOnce(t *testing.T) {
 		logs := logtest.New(func(s logtypes.Shard) log.Machine { return shard.NewMachine(layout, s) })
 		var workers []*Worker
 		for _, w := range ranked(t, 0)[:2] {
-			w = New(replay.Config{Name: w.cfg.Name, Log: logs, Blobs: blobtest.NewStore(), Layout: layout}, members)
+			w = New(replay.Config{Name: w.cfg.Name, Log: logs, Blobs: blobtest.NewStore(), Layout: layout}, members, Everything)
 			defer w.Reader.Close()
 			workers = append(workers, w)
 			if _, err := logs.Append(t.Context(), 0, shard.Encode(&shard.Pin{Reader: w.cfg.Name})); err != nil {

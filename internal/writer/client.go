@@ -286,9 +286,13 @@ func (c *Client) List(ctx context.Context, tenant shard.TenantID) ([]string, err
 	return names, nil
 }
 
-// Enlist comes before creation, so that no dataset exists unlisted.
+// Enlist comes before creation, so that no dataset exists unlisted. A name stays listed through a drop, so it may need no append.
 func (c *Client) Enlist(ctx context.Context, id shard.DatasetID) error {
-	_, err := c.Append(ctx, c.Layout.Directory(id.Tenant), &shard.Enlist{Dataset: id})
+	directory, q := c.Layout.Directory(id.Tenant), shard.AskMetadata{Dataset: id}
+	if _, err := shard.Ask(ctx, c.Log, directory, &q); err != nil || q.Metadata.Listed {
+		return err
+	}
+	_, err := c.Append(ctx, directory, &shard.Enlist{Dataset: id})
 	return err
 }
 

@@ -84,8 +84,8 @@ type screen struct {
 	timed []*sql.Condition
 }
 
-// clearance returns what a block's record needs to be taken, or refuses the block. A dataset
-// has a screen only from when a shard asks for the epoch, so at other times this costs nothing.
+// clearance checks, after a rollback, that a block would not bring deleted rows back. It returns the proof that the shard
+// wants, or refuses the block. A dataset has a screen only once a shard has asked for the epoch, so at other times this costs nothing.
 func (c *Client) clearance(ctx context.Context, id shard.DatasetID, k *knowledge, to logtypes.Shard, b *Block) (shard.Clearance, error) {
 	named := shard.Clearance{Epoch: b.Epoch, Named: b.Epoch != 0}
 	if s := k.screen.Load(); s == nil || b.replaces != nil || named.Named && b.Epoch == s.epoch {

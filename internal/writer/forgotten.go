@@ -92,8 +92,8 @@ func (b *Block) eachMark(visit func(m timedMark, isTimeless bool)) error {
 	})
 }
 
-// lookForBatches gives a record its Marks and its own copy of the batches. It looks for those whose receipts the shard is
-// known to have perhaps forgotten. A mark that is found stands for its batch's receipt.
+// lookForBatches gives a record its Marks and its own copy of the batches. If the shard may have dropped a batch's
+// receipt, it searches the stored blocks for the batch's mark. A match means that the batch is a duplicate.
 func (c *Client) lookForBatches(ctx context.Context, id shard.DatasetID, to logtypes.Shard, b *Block, record *shard.Data) ([]shard.Conflict, error) {
 	if b.Marks == nil {
 		return nil, nil

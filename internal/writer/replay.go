@@ -16,7 +16,7 @@ import (
 // ErrEarlierEpoch refuses a removal under a key from before the last rollback, unless the removal is complete.
 var ErrEarlierEpoch = apierr.New(apierr.Conflict, "this key is from before a restore or an accepted loss, so the call could take what was saved after it. "+
 	`To repeat a delete exactly, send it with the "positions" of its first reply, or --positions. `+
-	"To take all that is there now, or if the call never had a reply, use a new key: see docs/recovery.md")
+	"To take all that is there now, or if the call never had a reply, use a new key: see docs/operations/recovery.md")
 
 // GuardOf returns the guard of a dataset's home.
 func (c *Client) GuardOf(ctx context.Context, id shard.DatasetID) (shard.ReplayGuard, error) {

@@ -2,6 +2,7 @@ package writer
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -222,6 +223,18 @@ func (c *Client) accepts(ctx context.Context, id shard.DatasetID, s logtypes.Sha
 	q := shard.AskMetadata{Dataset: id, Key: key}
 	_, err := shard.Ask(ctx, c.Log, s, &q)
 	return q.Accepts, err
+}
+
+// hasMoved reports whether a block's record would be void, since one of its keys has left the shard while its batch waited
+// for its turn. It asks the shard only if the known route gives reason to. That is a read, and saves a put and an append.
+func (c *Client) hasMoved(ctx context.Context, id shard.DatasetID, k *knowledge, to logtypes.Shard, b *Block) (bool, error) {
+	route := k.route.Load()
+	doubted := slices.IndexFunc(b.Batches, func(b shard.Batch) bool { return route == nil || c.Layout.Owner(id, b.Key, route.To) != to })
+	if doubted < 0 || b.replaces != nil {
+		return false, nil
+	}
+	accepts, err := c.accepts(ctx, id, to, b.Batches[doubted].Key)
+	return !accepts, err
 }
 
 // help moves one giver's keys. The rest is left to whoever began the change, or else to a

@@ -41,6 +41,9 @@ type Block struct {
 	Arrivals []int64
 	// HasRoom is set if ReserveRoom has admitted all of its batches.
 	HasRoom bool
+	// IsRetry is set if a shard may have turned its batches away before. Their dataset is then likely to be
+	// changing, so the record names all of its fields, and can't be void for what the shard has forgotten.
+	IsRetry bool
 	// BeforePut, if set, is called when the block is about to be stored. It returns the put's context.
 	// Save returns its error, and has saved nothing then.
 	BeforePut func(context.Context) (context.Context, error)
@@ -80,6 +83,9 @@ func (c *Client) Save(ctx context.Context, id shard.DatasetID, to logtypes.Shard
 	admitted := b.isRepeat
 	var outcome shard.Outcome
 	for range maxUploads {
+		if moved, err := c.hasMoved(ctx, id, k, to, &b); moved || err != nil {
+			return Saved{}, err
+		}
 		record.Clearance, err = c.clearance(ctx, id, k, to, &b)
 		if err != nil {
 			return Saved{}, err
@@ -88,7 +94,10 @@ func (c *Client) Save(ctx context.Context, id shard.DatasetID, to logtypes.Shard
 		if err != nil {
 			return Saved{}, err
 		}
-		record.Fields, record.FieldsSince = k.unlisted(to, b.Fields)
+		record.Fields, record.FieldsSince = b.Fields, 0
+		if !b.IsRetry {
+			record.Fields, record.FieldsSince = k.unlisted(to, b.Fields)
+		}
 		if !admitted && (len(record.Fields) > 0 || record.FieldsSince == 0) {
 			added, err := c.admitFields(ctx, id, to, b.Fields)
 			defer added.end()
@@ -112,7 +121,8 @@ func (c *Client) Save(ctx context.Context, id shard.DatasetID, to logtypes.Shard
 				return Saved{}, err
 			}
 		}
-		if !b.isRepeat { // whose record can only fetch its first verdict
+		// A repeat needs no upload. Its record is appended only to get the original verdict.
+		if !b.isRepeat {
 			if err := c.Blobs.Put(putting, record.Block.Blob.Name(to), b.Bytes); err != nil {
 				c.DiscardRefused(ctx, to, err, record.Block.Blob)
 				return Saved{}, fmt.Errorf("%w: %w", ErrNotStored, err)
@@ -151,7 +161,8 @@ func (c *Client) Save(ctx context.Context, id shard.DatasetID, to logtypes.Shard
 		case shard.WrongShard:
 			k.route.Store(nil)
 			return Saved{}, nil
-		case shard.Stale: // a rival for its events, a fence or a rollback has stopped it
+		case shard.Stale:
+			// Another batch with the same events, a fence or a rollback came first. Nothing was saved, so the caller routes the block again.
 			return Saved{}, nil
 		case shard.Busy:
 			if b.replaces != nil { // a drop is under way, or its fence is not whole

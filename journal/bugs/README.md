@@ -17,7 +17,8 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [KFF1](kff1-keep-firing-for-began-again.md) | `keep_firing_for` began again when its rule moved, in no release | wrong answer | fixed |
 | [ROW1](row1-a-table-tested-for-null.md) | `LEFT JOIN b … WHERE b IS NULL` kept every row | wrong answer | fixed |
 | [CUT1](cut1-a-shortened-segment-drops-damaged-copies.md) | A restart drops the damaged copies in a shortened segment | lost data | fixed |
-| [OPN1](opn1-an-open-segment-drops-damaged-copies.md) | A start after a kill drops the damaged copies in an open segment | lost data | open |
+| [OPN1](opn1-an-open-segment-drops-damaged-copies.md) | A start after a kill drops the damaged copies in an open segment | lost data | fixed |
+| [OPN2](opn2-a-header-that-is-destroyed-before-it-is-listed.md) | A start drops a copy whose header is destroyed before it is listed | lost data | open |
 | [DIA1](dia1-a-repeat-in-a-later-dialect.md) | A repeat by positions was read in a later dialect | lost data | fixed |
 | [DIA2](dia2-members-of-an-event-as-json.md) | `to_jsonb(t)->'u'->>'id'` was NULL, with no warning | wrong answer | fixed |
 | [DIA3](dia3-difference-from-a-time-read-back.md) | `time - $1 > interval '0'` holds for the time that was just read | wrong answer | fixed |
@@ -54,9 +55,11 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [U5](u5-a-resolve-was-given-up.md) | PagerDuty's resolves were given up after a day | wrong answer | fixed |
 | [CI14](ci14-two-chance-failures.md) | Two tests failed by chance under the race detector | test | fixed |
 | [CI15](ci15-a-crowded-lane.md) | Two queries ran past their timeout in the lane of clusters under the race detector | slow path | fixed |
-| [HLF4](hlf4-a-stall-after-a-join.md) | Writes stalled for two seconds after a join | hang | partly fixed |
+| [HLF4](hlf4-a-stall-after-a-join.md) | Writes stalled for two seconds after a join | hang | fixed |
+| [SIK1](sik1-a-slow-parse-used-up-the-logs-time.md) | A slow parse used up the time that its batch had for the log | refusal | fixed |
 | [HLF5](hlf5-clients-waited-behind-a-hung-disk.md) | A log node with a hung disk kept its clients waiting, in no release | hang | fixed |
 | [CI16](ci16-passes-over-arithmetic.md) | A query in passes was refused in the crowded lane | slow path | fixed |
+| [CI17](ci17-a-pattern-for-the-end-read-all.md) | A delete's check ran past its timeout in the starved lane | slow path | fixed |
 | [ELC1](elc1-first-elections-on-slow-disks.md) | A new cluster on slow disks repeats some first elections | slow path | fixed |
 
 ## Worked on since d33a325
@@ -95,7 +98,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [KN13](kn13-a-surge-is-cut-too-far.md) | In an incident, a surge is cut to twice its usual rate | broken promise | open, no time |
 | [KN14](kn14-a-tail-that-is-behind-leaves-events-out.md) | A tail that was 20 s behind left events out | lost data | fixed; the rest is a limit |
 | [KN15](kn15-pagerduty-alerts-stayed-open.md) | PagerDuty alerts stayed open for good | wrong answer | fixed; the rest is a limit |
-| [KN16](kn16-most-of-a-blobs-copies.md) | Events were lost with most of a blob's copies | lost data | fixed; the rest is open |
+| [KN16](kn16-most-of-a-blobs-copies.md) | Events were lost with most of a blob's copies | lost data | fixed; the rest is a limit |
 | [KN16](kn16-stale-files-and-joint-rollbacks.md) | Log replicas that go back together, and cluster files that lack a log node | lost data | fixed; the rest is a limit |
 | [KN19](kn19-a-gap-in-a-source.md) | A gap in a source could not be filled | lost data | fixed; the rest is a limit |
 | [KN21](kn21-a-tail-across-a-rollback.md) | A tail left out events after a rollback | wrong answer | fixed; the rest is a limit |
@@ -111,8 +114,8 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [KN33](kn33-one-more-host-beside-a-lost-zone.md) | Beside a lost zone, one more lost host stops its logs | hang | a limit |
 | [KN34](kn34-writes-are-refused-after-clocks-ran-ahead.md) | Writes are refused after clocks ran ahead and were set right | hang | partly fixed |
 | [KN35](kn35-unknown-keys-are-refused-after-a-rollback.md) | Unknown keys, and so shippers, are refused for a while after some rollbacks | availability | fixed; the rest is a limit |
-| [KN36](kn36-deletes-pile-up.md) | Deletes were refused while a blob node was away | broken promise | partly fixed |
-| [KN39](kn39-a-starting-node-knew-no-targets.md) | A node that started while a log was down told nobody | wrong answer | fixed |
+| [KN36](kn36-deletes-pile-up.md) | Deletes were refused while a blob node was away | broken promise | fixed; the rest is a limit |
+| [KN39](kn39-a-starting-node-knew-no-targets.md) | A node that started while a log was down told nobody | wrong answer | fixed; the rest is a limit |
 | [KN43](kn43-a-crowd-slows-other-tenants.md) | One tenant's crowd slows the others | broken promise | open, no time |
 | [KN45](kn45-expiry-waited-after-a-lengthening.md) | Expiry waits after retention is lengthened | late expiry | open |
 | [KN47](kn47-concurrent-queries-is-for-each-node.md) | `concurrent_queries` is for each node, and for each lane | broken promise | open |
@@ -120,7 +123,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [KN49](kn49-usage-of-removed-nodes-and-dropped-datasets.md) | Usage loses a removed node's part, and counts dropped datasets | availability, wrong usage | partly fixed |
 | [KN53, KN74](kn53-kn74-failures-on-crowded-cores.md) | Tests that failed on crowded cores | flaky test | partly fixed |
 | [KN54, KN57, KN62](kn54-kn57-kn62-what-ci-leaves-out.md) | What CI and the checker leave out | gap in the tests | partly fixed |
-| [KN55, KN65](kn65-a-replay-started-again.md) | A takeover's replay started again | broken promise | partly fixed |
+| [KN55, KN65](kn65-a-replay-started-again.md) | A takeover's replay started again | broken promise | fixed; the rest is a limit |
 | [KN58](kn58-looser-tests.md) | The checker passed a false notice within 40 s of any fault | loose test | partly fixed |
 | [KN63](kn63-slices-passed-for-uncollected.md) | Saved slices passed for uncollected blobs | wrong measurement | fixed in the benchmark |
 | [KN67](kn67-partitions-unread-for-a-minute.md) | In one run against a mock broker, half of the partitions were unread after 60 s | hang | no bug found |
@@ -721,7 +724,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [NA6](na6-largest-bodies-pass-the-budget.md) | The largest bodies passed a small budget, and OTLP and batches were counted apart | crash | fixed | 4ed0e53 | `TestLargestBodyOnSmallNode` in internal/ingest, `TestTwoBudgetsDoNotEachAdmitAHugeRequest` in internal/ingest/memory | a node with a small budget refuses a body that it has no room for |
 | [NA7](na7-scrapes-at-once.md) | A stranger's scrapes of /metrics took a quarter of a node's memory and all its processors | crash | fixed | 495a841 | `TestScrapesAtOnceShareAGatheringThatIsNoOlderThanThey` in internal/api | a node's /metrics is always in the text format |
 | [NA8](na8-broken-http2-connections-stay-in-memory.md) | A stranger's broken HTTP/2 connections stayed in memory for three minutes | crash | fixed | a2f6ef8 | `TestABrokenConnectionLeavesNoMemoryBehind` in internal/api | an idle HTTP/2 connection is closed without a GOAWAY |
-| [NA9](na9-attacks-at-once-pass-the-budget.md) | Several attacks at once take a node somewhat past its memory budget | crash | partly fixed | 3af927c | `TestAnIngestNodesBoundsAddUpToItsBudget` in internal/node, `TestStrangersGiveWayToALargeRequest` and `TestTheLargestBatchFitsBesideATenantsConnections` in internal/api, `TestAConvertedRequestStaysUnderTheCeiling` in internal/ingest/memory, `TestARequestAndItsBatchesShareANodesMemory` in internal/api/elastic | When an ingest node is nearly full, idle connections and those without a token are closed after 250 ms, down to the newest 256, and a large request may wait that long for each buffer. Requests get 429 when all together have filled the node, so the costliest 64 MiB body is refused at 512 MiB for as long as about 800 others are in progress. A shipper's request that could never fit a node together with its batch gets 413, where it used to pass the budget. The batches of one `_bulk` are saved 4 MiB at a time |
+| [NA9](na9-attacks-at-once-pass-the-budget.md) | Several attacks at once take a node somewhat past its memory budget | crash | fixed | 3af927c | `TestAnIngestNodesBoundsAddUpToItsBudget` in internal/node, `TestStrangersGiveWayToALargeRequest` and `TestTheLargestBatchFitsBesideATenantsConnections` in internal/api, `TestAConvertedRequestStaysUnderTheCeiling` in internal/ingest/memory, `TestARequestAndItsBatchesShareANodesMemory` in internal/api/elastic | When an ingest node is nearly full, idle connections and those without a token are closed after 250 ms, down to the newest 256, and a large request may wait that long for each buffer. Requests get 429 when all together have filled the node, so the costliest 64 MiB body is refused at 512 MiB for as long as about 800 others are in progress. A shipper's request that could never fit a node together with its batch gets 413, where it used to pass the budget. The batches of one `_bulk` are saved 4 MiB at a time |
 | [NA10](na10-alertmanager-bodies-multiply.md) | One rule's call to an Alertmanager could take gigabytes | crash | fixed | 120e7ff | `TestAnAlertmanagersBodyIsNeverHeldWholeAndItsNamesStayShort` in internal/alert/notify | such a body is encoded twice, the first time for its length |
 | [NP9](np9-calls-that-change-nothing.md) | A tenant can grow a shard's state without limit, by calls that change nothing | crash | fixed | 5c41dee | `TestCallsThatChangeNothingHaveALimit` in test/contract and internal/ingest, `TestACallThatChangesNothingIsCharged` in internal/alert, `TestNoFloodKeepsACallFromBeingRemembered` in internal/shard | Calls on datasets, rules and dashboards get 429 past `definition_changes_per_minute`, whether or not they change anything |
 | [NV1](nv1-unfinished-dashboards.md) | Unfinished dashboards filled an ingest node's memory | crash | fixed | e00c70e | `TestADashboardsBodyCountsAgainstItsTenant` in internal/api | none |

@@ -10,4 +10,4 @@ Repair brings it back from any intact copy. So events are lost only if the other
 
 **Cause.** The table of contents no longer fits the file's size, so the start scans the segment. A scan takes a record that fails its checks for a torn write.
 
-**Fix.** A start takes from the table the records that end within the file. Such a segment still counts as unaccounted, since a file can also be cut by damage, and the bytes of a record that was cut in two must be erased.
+**Fix.** A start takes from the table the records that begin within the file. Such a segment still counts as unaccounted, since a file can also be cut by damage, and the bytes of a record that was cut in two must be erased.

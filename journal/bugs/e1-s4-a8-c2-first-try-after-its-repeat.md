@@ -16,6 +16,6 @@ These calls ignored keys, and nothing knew how long they had waited.
 
 ## Fix
 
-The log remembers their keys, and when the last call on each target arrived. It voids a try from more than about a second before that. This covers settings, drops, tenants, members, rules, dashboards, and each copy of a delete without a key. See [Time](../../docs/time.md).
+The log remembers their keys, and when the last call on each target arrived. It voids a try from more than about a second before that. This covers settings, drops, tenants, members, rules, dashboards, and each copy of a delete without a key. See [Time](../../docs/internals/time.md).
 
 The design had a node refuse any such call that it had not begun within 2 s. That refuses first tries on every busy node, and left a delete without a key unsafe. Refusing only a try that was in fact overtaken does neither. A repeat without a key within 2 s is NT2.

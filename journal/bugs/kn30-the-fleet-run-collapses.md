@@ -10,4 +10,4 @@ The load needs about as many cores as it has. Next to nothing was saved, where i
 
 **What is gone.** [The journal](../fleet-collapse.md) traces the loop and what broke it. The whole starts in under 25 s, and half of it saves most of its load, in swings.
 
-**What is left.** At twice its capacity a small cluster saves under a third of that capacity, since its nodes spend their time on new connections.
+**What is left.** At twice its capacity a small cluster saves [about half of that capacity](../taking-cost-back.md#overload), since its nodes spend their time on refusals and new connections.

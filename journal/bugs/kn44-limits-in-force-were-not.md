@@ -11,4 +11,4 @@
 
 **Fix.** Both use one function. A `PUT` is answered by an ingest node, for its own budget. The list is a query node's, which goes by the smallest ingest node that answers, or by its own budget if none does.
 
-**What stays.** A tenant is refused below its limits once a log node or a shard is full. A quota is a ceiling and reserves nothing, as [the manual says](../../docs/quotas.md#all-tenants-together), and the other choice is a node that runs out of memory.
+**What stays.** A tenant is refused below its limits once a log node or a shard is full. A quota is a ceiling and reserves nothing, as [the manual says](../../docs/operations/quotas.md#all-tenants-together), and the other choice is a node that runs out of memory.

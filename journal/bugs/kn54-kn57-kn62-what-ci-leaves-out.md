@@ -22,7 +22,7 @@ That is the likely cause. With the six cores mostly to itself it passed five tim
 | --- | --- |
 | KN54 | CI lacks the scenarios at full size, the test of crowds, all but two of the checker's planted bugs, the audit's, stepping clocks, the run for saved slices, the hostile tenant and 300 processes. Tests of full disks skip without root |
 | KN57 | The whole list of planted bugs has not been run on this code. The outside checks' clients and reproductions are not in the repository |
-| KN62 | All that [the manual](../../docs/testing.md#not-checked) lists as not checked |
+| KN62 | All that [the manual](../../docs/internals/testing.md#not-checked) lists as not checked |
 
 ## The order of the lanes
 

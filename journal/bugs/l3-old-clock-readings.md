@@ -15,4 +15,4 @@ A sequencer stamped by each voter's last reading, however old it was.
 
 ## Fix
 
-A reading counts only for 2 s from the sending of the frame that it answers, and not across a restart of the peer or a jump of the node's own clock. See [Time](../../docs/time.md). The design asked for 1 s; that would have stopped stamps on a merely busy machine.
+A reading counts only for 2 s from the sending of the frame that it answers, and not across a restart of the peer or a jump of the node's own clock. See [Time](../../docs/internals/time.md). The design asked for 1 s; that would have stopped stamps on a merely busy machine.

@@ -1,9 +1,9 @@
 # NA9: Several attacks at once take a node somewhat past its memory budget
 
-- Status: partly fixed: open for query nodes, whose one peak past the budget did not come again
+- Status: fixed
 - Kind: crash
-- Test: `TestAnIngestNodesBoundsAddUpToItsBudget` in internal/node, `TestStrangersGiveWayToALargeRequest` and `TestTheLargestBatchFitsBesideATenantsConnections` in internal/api, `TestAConvertedRequestStaysUnderTheCeiling` in internal/ingest/memory, `TestARequestAndItsBatchesShareANodesMemory` in internal/api/elastic. `TestAQueryNodeKeepsItsBudgetUnderSeveralAttacks` in test/known is expected to fail, but has not shown the bug: its one run peaked at 484 MiB. It has no waves of connections
-- Cost: When an ingest node is nearly full, idle connections and those without a token are closed after 250 ms, down to the newest 256, and a large request may wait that long for each buffer. Requests get 429 when all together have filled the node, so the costliest 64 MiB body is refused at 512 MiB for as long as about 800 others are in progress. A shipper's request that could never fit a node together with its batch gets 413, where it used to pass the budget. The batches of one `_bulk` are saved 4 MiB at a time
+- Test: `TestAnIngestNodesBoundsAddUpToItsBudget` in internal/node, `TestStrangersGiveWayToALargeRequest` and `TestTheLargestBatchFitsBesideATenantsConnections` in internal/api, `TestAConvertedRequestStaysUnderTheCeiling` in internal/ingest/memory, `TestARequestAndItsBatchesShareANodesMemory` in internal/api/elastic. `TestHostileClients` in test/contract, for query nodes. `TestAQueryNodeKeepsItsBudgetUnderSeveralAttacks` in test/known measures their peak, without waves of connections
+- Cost: When an ingest node is nearly full, idle connections and those without a token are closed after 250 ms, down to the newest 256, and a large request may wait that long for each buffer. Requests get 429 when all together have filled the node, so the costliest 64 MiB body is refused at 512 MiB for as long as about 800 others are in progress. A shipper's request that could never fit a node together with its batch gets 413, where it used to pass the budget. The batches of one `_bulk` are saved 4 MiB at a time. With a budget of 200 MiB to 1.25 GiB, other roles have up to 12% less heap
 
 ## How it showed
 
@@ -54,7 +54,20 @@ Every run had `built-strings`, `long-texts`, `costly-constants`, `composite-stat
 
 No node passed its budget or exited, and no other role passed 262 MiB.
 
+## The query node
+
+Its runtime's limit was nine tenths of its budget, which is 461 of 512 MiB. The tenth was meant for what the runtime does not count. But the binary has grown, and its pages alone came to 65 MiB in every node that was looked at. That adds up to 526 MiB, so a node could pass its budget with a collector that kept up perfectly. It mostly did not, because 32 MiB of its heap is ballast that is never touched. The run that peaked at 525 left no record of its pages, so this cause is likely, and not shown.
+
+Every role now has the margin that ingest nodes had: a fifth of the budget up to 128 MiB, and at least a tenth. `TestHostileClients` adds each node's limit to its binary's pages, so it fails again if the binary outgrows that.
+
+The peaks of the test in test/known, sampled ten times a second on a busy machine, in MiB. Each is one run:
+
+| Cores | Before | After |
+| --- | --: | --: |
+| 5 | 501 | 446 |
+| 5 | 508 | 478 |
+| 2, with `GOMAXPROCS=8` | 490 | 475 |
+
 ## What the budget does not cover
 
 The Go runtime's limit is soft, so garbage can pass it when the collector is short of processors: leave some room in a container's limit. Budgets under 128 MiB don't add up, and none under 512 MiB is promised.
-The query node's limit for the collector is unchanged, at nine tenths of its budget. Its peak of 525 MiB did not come again in those seven runs, but the closest left only 20 MiB, so they don't show that it can't.

@@ -19,7 +19,7 @@ Three fixes each added a place where it was checked, so every place that nobody 
 ## Fix
 
 The default is turned round. One pass over each plan (`internal/sql/settle.go`) wraps arithmetic wherever its consumer is not known to check it, and the wrapper computes with all digits and rounds once.
-A number that comes back from such a place is then known, from its declared type alone, to be nearly right, and is checked in its turn. [docs/sql.md](../../docs/sql.md#numbers) states the rules.
+A number that comes back from such a place is then known, from its declared type alone, to be nearly right, and is checked in its turn. [docs/sql.md](../../docs/reference/sql.md#numbers) states the rules.
 
 A delete is evaluated as it was, so those in a log keep their meaning. Its dry run now keeps the same digits. A new delete is refused where it would keep fewer than its dry run, as in `sqrt(n * 0.01)::float8`.
 

@@ -7,7 +7,7 @@
 
 ## How it showed
 
-A rule was put under a key, its dataset was dropped, and the same `PUT` was 404. [Time](../../docs/time.md#calls-that-are-repeated) says that a repeat succeeds as the first try did. The repeat changes nothing.
+A rule was put under a key, its dataset was dropped, and the same `PUT` was 404. [Time](../../docs/internals/time.md#calls-that-are-repeated) says that a repeat succeeds as the first try did. The repeat changes nothing.
 
 ## The cause
 

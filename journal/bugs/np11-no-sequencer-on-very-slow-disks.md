@@ -14,7 +14,7 @@
 3. A stalled or slow sequencer handed over to any voter that happened to be between two batches, and later got its logs back. An idle peer reported no delay, so it always seemed faster. Each round cost an election.
 4. A transfer of leadership was given up after 0.5 s, before the last appends could commit, so a busy node could not be drained.
 
-**Fix.** Each node tells its peers the pace of its disk, in the field that already carried its delay, and those rules go by the pace of a majority: see `core/pace.go` and [Slow disks](../../docs/log.md#slow-disks). With a quick majority the pace is zero, and one slow node is avoided as before. The rules for votes and acknowledgements have not changed.
+**Fix.** Each node tells its peers the pace of its disk, in the field that already carried its delay, and those rules go by the pace of a majority: see `core/pace.go` and [Slow disks](../../docs/internals/log.md#slow-disks). With a quick majority the pace is zero, and one slow node is avoided as before. The rules for votes and acknowledgements have not changed.
 
 **Test.** The simulator kills a sequencer, restarts all nodes, drains a node, hangs one disk and counts needless elections, with fsyncs of 0.4 to 10 s, steady or erratic, on all nodes or some. `TestSeedsWithSwampedDisks` adds such disks to the random faults.
 On real processes, with `strace` delaying the log nodes' fsyncs by 0.4 to 10 s, writes and queries came back after a sequencer was killed, and after all were restarted. Writes took 21 and 30 s to do so at 3 s for each fsync, and 60 and 110 s at 10 s.

@@ -12,7 +12,7 @@ With `remembered_keys` at 50 and ten changes a minute allowed, 23,035 drops of d
 
 ## The cause
 
-Since 37c56dc such calls are recorded, so that [a late try of them is void](../../docs/time.md#calls-that-are-repeated). The rates count only calls that change something.
+Since 37c56dc such calls are recorded, so that [a late try of them is void](../../docs/internals/time.md#calls-that-are-repeated). The rates count only calls that change something.
 
 ## The fix
 

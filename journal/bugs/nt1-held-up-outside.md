@@ -20,7 +20,7 @@ Events without ids that are batched anew are a limit too. In one history a shipp
 
 **Fix.** [Keys age by service](../service-and-witnessed-time.md).
 
-The case that was first listed here, a try held up for longer than the window while the cluster serves, is [a limit of the design](../../docs/time.md#what-no-node-can-tell).
+The case that was first listed here, a try held up for longer than the window while the cluster serves, is [a limit of the design](../../docs/internals/time.md#what-no-node-can-tell).
 
 ## What cannot be done
 

@@ -19,7 +19,7 @@ With clocks that differ by that second, the records and their dates are the same
 
 ## Fix
 
-There are two ways out: delay the repeat, so that the second history can't happen, or refuse the call whose order is unknown. Each call that can take events has the cheaper one: see [Time](../../docs/time.md#calls-that-are-repeated).
+There are two ways out: delay the repeat, so that the second history can't happen, or refuse the call whose order is unknown. Each call that can take events has the cheaper one: see [Time](../../docs/internals/time.md#calls-that-are-repeated).
 
 - Drops are rare, and wait. So do refusals of deletes, which no key can cover since it stays free.
 - A first try that sets a retention harms only once that has been lengthened. So the lengthening waits, and the far more common setting does not.

@@ -8,7 +8,7 @@
 
 ## How it showed
 
-It was admitted in [quotas.md](../../docs/quotas.md). With the tenant's directory silent for 1.5 s, a tenant at its limit of datasets made one more.
+It was admitted in [quotas.md](../../docs/operations/quotas.md). With the tenant's directory silent for 1.5 s, a tenant at its limit of datasets made one more.
 
 ## Cause
 

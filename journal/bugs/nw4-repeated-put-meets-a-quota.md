@@ -7,7 +7,7 @@
 
 ## How it showed
 
-A dataset was created under a key and dropped, and another took its place in the quota. The same `PUT` then got 422, where [Time](../../docs/time.md#calls-that-are-repeated) says that a repeat succeeds as the first try did. Rules and dashboards did the same.
+A dataset was created under a key and dropped, and another took its place in the quota. The same `PUT` then got 422, where [Time](../../docs/internals/time.md#calls-that-are-repeated) says that a repeat succeeds as the first try did. Rules and dashboards did the same.
 
 ## Cause
 

@@ -23,7 +23,7 @@ An aggregate keeps one float64 and no bound on its error, and a key has no neigh
 
 ## Fix
 
-[docs/sql.md](../../docs/sql.md#numbers) has the rules.
+[docs/sql.md](../../docs/reference/sql.md#numbers) has the rules.
 
 1. The marks that tell a float from an integer get a scan of their own there.
 2. A total is mended or refused where it is computed, so that no bound need travel with it (`internal/sql/totals.go`). Every total of rounded terms has the total of their sizes beside it, in scans, joins and windows.

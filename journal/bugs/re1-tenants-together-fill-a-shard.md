@@ -23,7 +23,7 @@ Field names are the quickest way there, and are now bounded over all tenants, in
 
 With the fix, the same run at 512 MiB is refused from the third tenant on, no node passes 445 MiB, and the restarted query node answers.
 
-The rest is bounded by one question, `AskRoom`, which writers put before they add: see [quotas.md](../../docs/quotas.md#all-tenants-together). The machines on a log node count what each tenant has in a common ledger, so the answer covers
+The rest is bounded by one question, `AskRoom`, which writers put before they add: see [quotas.md](../../docs/operations/quotas.md#all-tenants-together). The machines on a log node count what each tenant has in a common ledger, so the answer covers
 all of that node's shards. Deletes also have a bound in each shard, which with that on field names keeps a catalog within a checkpoint. No record, verdict or snapshot has changed, so old logs replay as they did.
 
 One shard, budgets of 512 MiB, and 32 tenants that each tried 300 times, one run each:
@@ -47,7 +47,7 @@ Since 28182d68 its keys, field names and deletes must fit too. That refuses its 
 
 ## Remembered calls
 
-A shard [remembers each call](../../docs/time.md#calls-that-are-repeated) on a definition for an hour, and only each tenant's rate bounded that: 47 MB a tenant. The ledger's rule did not fit.
+A shard [remembers each call](../../docs/internals/time.md#calls-that-are-repeated) on a definition for an hour, and only each tenant's rate bounded that: 47 MB a tenant. The ledger's rule did not fit.
 The entries are hashes, so nothing says whose they are, and counting them for nobody would let one tenant's calls refuse the others' keys. Nor may drops and removals be shut out, since they free room.
 
 So the calls have a part of the budget to themselves, and a node that has filled it lowers every tenant's rate, to a call a second and then to one a minute. That slows only the busy tenants, without knowing which they are.

@@ -15,4 +15,4 @@ A key's window began at its record's stamp, which is only a lower bound on the t
 
 ## Fix
 
-Each batch carries its date by the agreed time. Its window starts from that, and keys from the future are judged by it. A handover carries the giver's stamp. See [Time](../../docs/time.md).
+Each batch carries its date by the agreed time. Its window starts from that, and keys from the future are judged by it. A handover carries the giver's stamp. See [Time](../../docs/internals/time.md).

@@ -16,7 +16,7 @@ Nothing said when a request had arrived.
 
 ## Fix
 
-Every write is dated, and void after its life. The HTTP port notices stalls, and dates from before one whatever may have waited through it. `up` passes its own wait on. See [Time](../../docs/time.md).
+Every write is dated, and void after its life. The HTTP port notices stalls, and dates from before one whatever may have waited through it. `up` passes its own wait on. See [Time](../../docs/internals/time.md).
 
 Two things differ from the design. A connection that is idle and empty after a stall is cleared, or a busy machine would have refused first tries on kept-alive connections minutes later. And a life is at least 15 s, for the same reason.
 A try that is held up outside the cluster is NT1.

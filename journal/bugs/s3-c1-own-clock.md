@@ -16,4 +16,4 @@ Both read their own wall clock.
 
 ## Fix
 
-Both take the agreed time from the log nodes, or answer 503. So do alert evaluations, whose own calibration by stamps would have been misled by stamps that trail, and tokens' expiry. The checker now judges a wrong `now` as a wrong answer. See [Time](../../docs/time.md).
+Both take the agreed time from the log nodes, or answer 503. So do alert evaluations, whose own calibration by stamps would have been misled by stamps that trail, and tokens' expiry. The checker now judges a wrong `now` as a wrong answer. See [Time](../../docs/internals/time.md).

@@ -8,7 +8,7 @@
 
 **How it showed.** `count(*) OVER (ORDER BY ms / 3.0 RANGE 1 PRECEDING)` gave 131 where PostgreSQL has 176, with no warning. The rows exactly 1 before the current one were left out.
 
-**Cause.** The edge is found by comparing float64s, outside any expression, so none of the [checks of a comparison](../../docs/sql.md#numbers) saw it. `7 / 3.0 - 1` and `4 / 3.0` are different float64s.
+**Cause.** The edge is found by comparing float64s, outside any expression, so none of the [checks of a comparison](../../docs/reference/sql.md#numbers) saw it. `7 / 3.0 - 1` and `4 / 3.0` are different float64s.
 
 **Fix.** The rows on both sides of an edge are looked at, and the statement is refused if one is within its error of the edge and not on it.
 A row whose true fraction is on the edge is refused too, if PostgreSQL may cut the two keys to different lengths. That came later, with [RB1](rb1-what-rounding-still-decides.md).

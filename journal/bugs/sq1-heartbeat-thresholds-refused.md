@@ -13,7 +13,7 @@ The fix of [RB1](rb1-what-rounding-still-decides.md) caused it, and no release h
 **Fix.** The decision now refuses, and only near a tie (`internal/sql/coarse.go`). It must know that the number is of that kind, since `max(n / 10.0) >= 0.3` is to be answered at its tie.
 Over one dataset an aggregate beside it says so, for each group. Any other statement runs as before, and if that check refuses it, runs again with all its decimal columns taken to be of that kind.
 
-**Still refused far from a tie.** None of these gives wrong rows, and [docs/sql.md](../../docs/sql.md#refused-where-the-rows-could-differ) says what to write instead.
+**Still refused far from a tie.** None of these gives wrong rows, and [docs/sql.md](../../docs/reference/sql.md#refused-where-the-rows-could-differ) says what to write instead.
 
 - Grouping or sorting by such a number above its aggregate, and `=`, `IN` or a join's condition between two columns, which may be decided without comparing them.
 - A total or a difference of such numbers that comes out of a subquery, a join or a window, as in `… - max(ns / 1e9) AS age`. Its error is not bounded by its last digits. `… - max(ns) / 1e9 AS age` keeps all digits.

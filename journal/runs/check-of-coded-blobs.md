@@ -11,7 +11,7 @@ The clients other than `test/check` were written for this check, and are not kep
 | --- | --- | --- |
 | 3,000 random statements with clashing names, against PostgreSQL 15 | a8d38bdd | **Two forms of `ROLLUP` gave other rows, with no warning** ([NM6](../bugs/nm6-keys-of-grouping-sets.md)). 51ff0180 refuses them, and with them a few statements that had been right |
 | 260 new panels with distinct counts over 8 million rows, on 5 cores (seed 190501) | e091b48f | **[Row 162](../../docs/promise-list.md) broke,** as in [UA2](../bugs/ua2-late-refusals.md). Of 2,019 tries, 127 timed out, 112 got 429 after 5 s, and 8 were answered. Two tries of older panels timed out too. The rule and alerts' queries never failed |
-| The same (190502) | 79a474df | **Likewise.** Of 2,263 tries, 143 timed out, 92 got 429 after 5 s, and 109 were answered. Six tries of older panels timed out. The client also failed the run for one `query_too_large` at 30 s, which [passes](../../docs/queries.md#past-one-nodes-memory) may give. All 2,164 answers of both runs were right |
+| The same (190502) | 79a474df | **Likewise.** Of 2,263 tries, 143 timed out, 92 got 429 after 5 s, and 109 were answered. Six tries of older panels timed out. The client also failed the run for one `query_too_large` at 30 s, which [passes](../../docs/internals/queries.md#past-one-nodes-memory) may give. All 2,164 answers of both runs were right |
 
 ## What held on the final code
 

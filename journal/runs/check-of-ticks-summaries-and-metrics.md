@@ -17,8 +17,8 @@ Numbers are those of [the list](../../docs/promise-list.md).
 | Ids, tombstones | A document counts once, and stays deleted if it is resent within the key window (82, 20) | Counts and distinct counts by group. An item may be refused only if its delete has begun |
 | All answers | They cover all that was acknowledged before, and no position goes back (15, 16, 17) | By the times of requests and replies, across nodes, datasets and PromQL |
 | Deletes, retention | A delete takes just what matches below it, and a repeat has its positions (21, 22). Retention takes only what is past it (24) | Each event has the position of its first delete. `expired` is applied as a delete |
-| Summaries | Rows, warnings and errors are those of a scan, and as fresh (13, 14, 28, 88, 89, [the page](../../docs/summaries.md)) | By the oracle, and for awkward values against `"result_cache": false` |
-| Samples | A series has the greatest value of each millisecond, in PromQL and SQL, at the reply's positions ([the page](../../docs/metrics.md)) | Lists, counts, sums and a filter on `value` |
+| Summaries | Rows, warnings and errors are those of a scan, and as fresh (13, 14, 28, 88, 89, [the page](../../docs/internals/summaries.md)) | By the oracle, and for awkward values against `"result_cache": false` |
+| Samples | A series has the greatest value of each millisecond, in PromQL and SQL, at the reply's positions ([the page](../../docs/reference/metrics.md)) | Lists, counts, sums and a filter on `value` |
 | Range queries | Reused steps change no answer | By the oracle, and against `Cache-Control: no-store` |
 | Rules in PromQL | A rule's values are exact at its positions (78) | One rule, read while it runs each second |
 | Faults | Kills, pauses, and old or empty disks cost only time. No node crashes or says 500 (32, 34, 37, 38, 44) | All of the above, each exit, and `status` within 60 s |

@@ -1,6 +1,6 @@
 # Checks under faults
 
-Past runs, newest first, as they were reported then. [Testing](../../docs/testing.md) has the checker as it is now, and [the latest check](check-of-coded-blobs.md) has its own page.
+Past runs, newest first, as they were reported then. [Testing](../../docs/internals/testing.md) has the checker as it is now, and [the latest check](check-of-coded-blobs.md) has its own page.
 Each independent check was made by a model that wrote none of the code. Its scripts (`r`, `rig.py`, `rig_ops.py`, `aimed.py`) and reproductions are not in the repository, so those runs can't be repeated from it.
 
 ## The tenth independent check of 5 January 2027, on 8b5e6d6 to 57ad399
@@ -86,7 +86,7 @@ Within the failure model no event was lost or counted twice, and on 19acc7e no a
 | `r loss five,interrupt,old 204006`, `drops delete,all 204032`, `lossmisc five,backup 204013`, `multirestore x` 204010 and 204042 | 21a35d8, 6a0907e, a55ed61 | **All five failed** with 422 `key_expired`, the recorded cost of CK2 and CK5: they don't send lost calls again in the runbook's order |
 | By the runbook: `backdrop lag,calm,delete`, `lossmisc five,power`, `lossmisc five,backup`, `multirestore` | 21a35d8, 6db24d8, 8b4c61a | Held |
 
-- **A cost of CK2.** For an hour after an accepted loss a *new* delete can be refused if its key is no UUIDv7, as M2's was. [The list of promises](../../docs/promise-list.md#where-a-fix-has-cost-a-promise) now names it under rows 22 and 74, and [the runbook](../../docs/recovery.md#sending-lost-calls-again) says so too.
+- **A cost of CK2.** For an hour after an accepted loss a *new* delete can be refused if its key is no UUIDv7, as M2's was. [The list of promises](../../docs/promise-list.md#where-a-fix-has-cost-a-promise) now names it under rows 22 and 74, and [the runbook](../../docs/operations/recovery.md#sending-lost-calls-again) says so too.
 - **Not checked:** the other 64 reproductions on 19acc7e, a real disk, 300 processes, `rig_ops.py`, the web page, an Alertmanager and AWS itself. The README's known issues were not aimed at, nor were the fixes of SQL's rounding, of memory and overload, or of full lists of fields.
   The races are random, and were not shown to reach SL1, SL2, SS1, SS2 or SV1.
 
@@ -358,7 +358,7 @@ Later runs ended and were judged. All their answers were exact, and they still f
 | `rig_ops.py status` | 247c09f | **Failed 56 and 57** (NP15, NP14). `status` succeeded 12 s after a blob node was closed off from the other hosts. A query node that restarted with all logs down answered 503 without moving `query_requests_total` |
 | `rig_ops.py` `erasure`, `slow-erasure`, `revocation`, `limits`, `keys`, `doors`, `folders`, `timeouts`, `first-power-cut`, `setup-power-cut` | ecaa77f | Held |
 | `rig_ops.py` `members`, `limits`, `erasure` | e1f4da3 | Held |
-| `rig_ops.py keys` | e1f4da3 | **Failed its control:** it wants some resend to get `key_expired`, and none did (on ecaa77f, 1 of 815). All 815 were duplicates at their first place, and 140 of 140 events counted once. The control holds only by luck. A shard forgets keys in the order that they came, and the case mixes UUIDv7 keys with plain ones, which are [kept 34 s longer](../../docs/time.md#dates) than its window of 20 s and hold up those behind them. Its oldest resend is under 30 s old. On c1f1f1e, four variants gave 0 or 1 `key_expired`, and one with only UUIDv7 keys gave 171 |
+| `rig_ops.py keys` | e1f4da3 | **Failed its control:** it wants some resend to get `key_expired`, and none did (on ecaa77f, 1 of 815). All 815 were duplicates at their first place, and 140 of 140 events counted once. The control holds only by luck. A shard forgets keys in the order that they came, and the case mixes UUIDv7 keys with plain ones, which are [kept 34 s longer](../../docs/internals/time.md#dates) than its window of 20 s and hold up those behind them. Its oldest resend is under 30 s old. On c1f1f1e, four variants gave 0 or 1 `key_expired`, and one with only UUIDv7 keys gave 171 |
 
 `rig_ops.py` had two changes: `slow-erasure` sets `erase_within` to 10m, and `limits` raises the rate of deletes and sets `pending_deletes` to the 1,024 that it expects.
 
@@ -441,7 +441,7 @@ The rest were scripts that are not in the repository. Each started real processe
 | A backup while a delete, a drop or a repartitioning is frozen halfway | 118 | 21a4c4c, 04dd8e7 | Held |
 | Awkward values through an export and back | 117, 123 | aef0638, 3e7764c, 36bca47 | Held |
 | aef0638's folder and its backup, under a new build, with every call repeated | 138 | 3e7764c, 36bca47 | Held |
-| All nodes, or all log nodes, stopped or frozen for 330 s, and in the second run 200 s | 25, 39 | 3e7764c, 924bf50 | **The first failed:** expiry was over a minute late. The second held, after 696b331. [Time](../../docs/time.md) admits the same delay when the machines restart too |
+| All nodes, or all log nodes, stopped or frozen for 330 s, and in the second run 200 s | 25, 39 | 3e7764c, 924bf50 | **The first failed:** expiry was over a minute late. The second held, after 696b331. [Time](../../docs/internals/time.md) admits the same delay when the machines restart too |
 
 - **Unexplained.** Once, on aef0638, a retention node ended some seconds after its start, with no fault in force. Its output was not kept, and it did not happen again.
 - **Runs that failed through a mistake in the script,** which was then mended. On aef0638, one took a 429 for an export as a failure, and one expected a sound backup not to restore. On 36bca47, one had a race of its own, one restarted a node before the killed one had ended,
@@ -546,7 +546,7 @@ All on 4 January 2027. No earlier run lost or brought back an event, or gave a w
 | A hostile tenant | a832416, f5df1c2 | 71032, 73032, 71033 | `isolated`: up to 1.36 budgets of memory, up to 49 failed requests of others, and a bystander's erasure that waited | Mended by [small budgets](../small-budgets.md) and [leases](../held-snapshots.md). 73032 passes |
 | `TestTakeoverAgainstTrimming` at full size | a832416 | | A query timed out during the replay | It has passed since, but is a known weakness |
 
-The checker's rule then was that the key window is at least twice as long as a write can be held up, so later runs used 80 s. [Late tries are now void](../../docs/time.md), and a pause may outlast the window.
+The checker's rule then was that the key window is at least twice as long as a write can be held up, so later runs used 80 s. [Late tries are now void](../../docs/internals/time.md), and a pause may outlast the window.
 The window must still exceed a client's longest wait, 45 s, and its repeats.
 
 ## Bugs found
@@ -568,7 +568,7 @@ The window must still exceed a client's longest wait, 45 s, and its repeats.
 - **A lagging view can delay collection in its shards,** and so others' erasure, by two minutes. A query or export does so for 30 s at most.
 - **`TestTakeoverAgainstTrimming` at full size needs a replay of two million records within 30 s,** by a node that is paused for three quarters of the time. That took 11 s with no other scenario beside it, so a machine that is three times slower would fail it.
   Beside the others it passed on 16e9b80, with no gap. In two passes on a busy machine (ec09054, 46c4845) the node met one gap and started again, which the test allows and nobody has traced.
-- After retention is lengthened, a retention delete that would also take an event which is now kept is put off past the API's minute, as [upkeep.md](../../docs/upkeep.md) explains.
+- After retention is lengthened, a retention delete that would also take an event which is now kept is put off past the API's minute, as [upkeep.md](../../docs/internals/upkeep.md) explains.
 
 ## The checker can fail
 

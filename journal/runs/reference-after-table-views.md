@@ -25,6 +25,28 @@ No answer was wrong, in all totals, over 18,000 positions and the rows of 70 to 
 - **The cold start decides the worst run.** Both builds refuse queries for a minute, and only 4 to 11% of the warm-up's first showings come within 250 ms. The last run had little time stolen, but the deepest dip, and its query nodes took 3.8 µs. That its builds lasted into the measured minute is likely, and was not traced.
 - So summaries have not yet paid for themselves on this load. Its panels nearly all repeat, and their views were cheap already.
 
+## `whale`, e925f319 against c1638c7
+
+**The new build is dearer here too, and holds no more limits.** One of c1638c7's three runs timed out. Nothing was wrong, in a thin check.
+
+```sh
+standard --binary BUILD --seed 7501 --whale --rate 600k --dense 5m --history 10M --warmup 90s --duration 70s --check-for 1s
+```
+
+| | New | c1638c7 |
+| --- | --- | --- |
+| Events per CPU-second | 90k, 102k, 106k | 136k, 142k |
+| Query nodes, µs | 8.13, 6.82, 6.75 | 4.85, 4.55 |
+| Compactors, µs | 0.83, 0.87, 0.72 | 0.41, 0.45 |
+| Alert p99, ms | **110, 228,** 66 | 48, 54 |
+| Panel p99 | **4.55 s, refused, 1.34 s** | **2.18 s, 1.94 s** |
+| Long panel p99 | **28 s, refused,** 700 ms | **2.4 s, 2.04 s** |
+| First showings within 250 ms, % | 0, 0, 35 | 20, 5 |
+| Their newest buckets' p99 | 520 ms, **1.28 s,** 400 ms | **2.4 s, 2.04 s** |
+| Least share answered, % | 71, 41, 38 | 12, 28, and 22 in the run that timed out |
+| Limits missed | 4, 8, 2 | 4, 4 |
+| Stolen, s | 1.6, 54, 6 | |
+
 ## Half of `fleet`, bcee98ef against c1638c7
 
 **It no longer falls to nothing, but it does not hold.** The commands are [the earlier ones](reference-after-ticks-and-summaries.md), without `--memory`, and with 20 s of warm-up. Both builds served after 8 to 12 s.
@@ -55,4 +77,4 @@ This is 81aeed14 with and without `KeepsTables`. To save time, `whale` at 450,00
 
 The five `steady` runs that finished held every limit, with no wrong answer in a short check.
 
-**Table views cost `steady` about 5%, and make `whale`'s cold start refuse queries for half a minute or more.** What they gain for a new dashboard afterwards has been seen only [on crowded cores](../table-views.md). They stay on for that gain, until a whole `whale` has been run both ways. Building them after the panels' own views is the thing to try.
+**Table views cost `steady` about 5%, and make `whale`'s cold start refuse queries for half a minute or more.** What they gain for a new dashboard afterwards has been seen only [on crowded cores](../table-views.md). They have since been [kept only on demand](../cold-start-cost.md).

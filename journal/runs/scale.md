@@ -4,7 +4,7 @@ These are past runs, as they were reported then. Commits between bc6673b and 8f3
 
 What happens with hundreds of processes, tried on **8 cores of one machine that other work kept busy too**, unless it says otherwise. So CPU time and memory mean
 something here, and waits mean little. [bench/README.md](../../bench/README.md#large-fleets-and-long-histories) has the commands,
-[the journal](../large-fleets.md) the causes and the failed runs, [placement](../../docs/placement.md) how evenly the load is shared, and [sizing](sizing.md) what weeks of history cost.
+[the journal](../large-fleets.md) the causes and the failed runs, [placement](../../docs/internals/placement.md) how evenly the load is shared, and [sizing](sizing.md) what weeks of history cost.
 
 All but one of these runs are from before bc6673b, so without views, alert rules or cluster-wide rates.
 

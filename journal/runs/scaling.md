@@ -82,7 +82,7 @@ and live blocks from 8,400 to 10,600.
 
 - **CPU.** The machines are half busy at 40,000 to 60,000 events/s a core, and the tails go soon after. A third of a saturated machine's time was the tunnel's.
 - **The largest tenants,** which grow with the load. They are the only ones that miss at 10M. Building a large tenant's new views takes tens of seconds.
-- **The slowest machine.** In these runs shards left it, but its log node stayed. Since then [sequencers](../../docs/log.md#slow-nodes), [blob clients and forwarded batches](../slow-peers.md) leave it too, which has not been tried on real machines. Outside clients go on sending it their share of requests.
+- **The slowest machine.** In these runs shards left it, but its log node stayed. Since then [sequencers](../../docs/internals/log.md#slow-nodes), [blob clients and forwarded batches](../slow-peers.md) leave it too, which has not been tried on real machines. Outside clients go on sending it their share of requests.
 
 [The journal](../real-machines.md) has the evidence.
 

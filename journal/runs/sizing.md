@@ -61,7 +61,7 @@ One shard with two weeks of metadata, and no events behind it (`bench/history`; 
 | Checkpoint | 0.95 MB | 7.6 MB | 30 MB |
 | Memory of each replica and reader | 1.4 MB | 11 MB | 44 MB |
 | Takeover: load, replay 6,000 records, answer (two runs) | 32, 42 ms | 106, 150 ms | 497, 804 ms |
-| Planning a 5-minute alert, before blocks were [indexed by time](../../docs/queries.md#long-scans) | 0.4 ms | 1.7 ms | 16 ms |
+| Planning a 5-minute alert, before blocks were [indexed by time](../../docs/internals/queries.md#long-scans) | 0.4 ms | 1.7 ms | 16 ms |
 | Planning compaction, about once a second | 0.15 ms | 1.9 ms | 11 ms |
 | A compaction record holds up its log node for | 0.2 ms | 5 ms | 11 ms |
 | A checkpoint does, every 40 s to 5 min | 1.9 ms | 17 ms | 55 ms |
@@ -102,7 +102,7 @@ which only partitions of about 1,700 events/s get. From about 6,500 events/s a b
 Double the memory for the garbage collector. Then choose machines:
 
 - **Few large hosts beat many small ones,** each with a blob, an ingest, a query and a compactor node. Load is evened out by whole shards, so keep `--partition-rate`
-  well under one host's share ([placement](../../docs/placement.md)).
+  well under one host's share ([placement](../../docs/internals/placement.md)).
 - **Log nodes:** as few as hold the keys. Each sends heartbeats to all the others. For 40M events/s, 21 with 16 GB. With over a thousand other nodes, give them cores of their own.
 - **Blob nodes:** 90 with 64 TB each would be three quarters full, with 1.6 to 25 million copies apiece.
 - **Shards** can't be changed later, and idle ones cost little. Take several for each dataset that you expect.

@@ -5,69 +5,70 @@ One machine can't say: its packets cost next to nothing, and it has neither 64 h
 
 **The answer.** 512 cores don't hold the limits at 40M events/s, and no run held all of them at 20M.
 
-- **81aeed14 collapsed at 40M after 90 s** (G), with `plan`'s 22 log nodes. With 33 it saved 39.6M for the 90 s that it ran (K), but had begun to refuse queries. An event took **9.1 µs of the machines, 4.1 times the limit of 2.2.**
+- **The last build, e0b611f7, saved 39M for 220 s** (R), with `plan`'s 33 log nodes and [a budget for hedges](../hedge-budget.md). At least 95% of requests were answered, but alerts waited for seconds. **It [collapsed](#how-r-collapsed) once a query node was killed.** An event took 9.9 µs of the machines.
+- **81aeed14 collapsed at 40M after 90 s** (G), with the 22 log nodes that `plan` then gave. With 33 it saved 39.6M for the 90 s that it ran (K), but had begun to refuse queries. An event took **9.1 µs of the machines, 4.1 times the limit of 2.2.**
 - **At 20M it answered everything** for 270 s (H), with hosts 40% busy. Alerts' p99 was 142 ms, and three more limits on waits were missed.
 - **Events have not become cheaper.** On the same machines, 76604a7c took 9.8 µs at 19M and 81aeed14 took 10.0 at 20M. The newer build's alerts were about twice as fast at p99.
 - **One tenant of 4.7M events/s does not hold either.** See [below](#one-large-tenant).
 
-Nothing was wrong, lost or doubled in G and H, nor in B to E. Every position and every tenant's total was checked, and 6,146 and 2,791 answers were recomputed. The other runs were ended before their checks.
+Nothing was wrong, lost or doubled in R, G and H, nor in B to E. Every position and every tenant's total was checked, and in those three 3,326, 6,146 and 2,791 answers were recomputed. The other runs were ended before their checks.
 
 ## The table
 
-10 January 2027, on 64 virtual machines of 8 cores. Each column is **one run, with thin windows,** on a tunnelled network. **D and E had other machines than the rest,** so compare J with H, and K with G.
+10 January 2027, on 64 virtual machines of 8 cores. Each column is **one run, with thin windows,** on a tunnelled network. **D and E had machines of their own, and so had R,** so compare J with H, and K with G. R covers later seconds than K and G, when its windows were twice as full.
 A cell with two figures gives the typical request and the slowest 1%. A range gives the typical generator's p99 in successive periods of 10 s. Bold figures miss a limit of the standard load.
 
-| | The limit | D | J | H | E | K | G |
-| --- | --: | --: | --: | --: | --: | --: | --: |
-| Build | | 817c3778 | 76604a7c | 81aeed14 | 817c3778 | 81aeed14 | 81aeed14 |
-| Log nodes | | 33 | 33 | 22 | 33 | 33 | 22 |
-| Events a second sent, and tenants | | 20M, 1,500 | 19M, 1,425 | 20M, 1,500 | 40M, 3,000 | 40M, 3,000 | 40M, 3,000 |
-| Seconds of the load that were measured | | 120 to 180 | 40 to 140 | 120 to 270 | 45 to 90 | 45 to 90 | 45 to 90 |
-| How full alerts' and panels' windows were, % | | 50, 7 | about 30, 4 | 64, 9 | 23, 3 | about 23, 3 | about 23, 3 |
-| Events saved a second | 120M | 20.0M | 19.0M | 20.0M | 40.1M | **39.7M** | **38.5M** |
-| *CPU for an event, µs* | | | | | | | |
-| All work of the machines | 2.2 | 8.5 | 9.8 | 10.3 | 8.1 | 9.1 | 9.9 |
-| Query nodes | 0.10 | 1.61 | 2.32 | 2.73 | 2.52 | 2.85 | 3.23 |
-| Ingest nodes | 0.62 | 1.60 | 1.92 | 1.98 | 1.66 | 1.95 | 2.06 |
-| Blob nodes | | 0.96 | 0.90 | 1.09 | 0.85 | 0.93 | 1.13 |
-| Compactors | 0.30 | 0.45 | 0.84 | 0.86 | 0.49 | 0.88 | 0.92 |
-| Log nodes | | 0.65 | 0.70 | 0.49 | 0.41 | 0.37 | 0.27 |
-| Retention workers | | 0.12 | 0.12 | 0.13 | 0.09 | 0.10 | 0.10 |
-| The tunnel, and the kernel's threads | 1.2 | 3.69 | 3.64 | 3.57 | 2.52 | 2.40 | 2.56 |
-| Stolen, on top of all work | | 2.63 | 3.64 | 3.83 | 1.21 | 1.51 | 1.65 |
-| *Bytes for an event* | | | | | | | |
-| Received by hosts | 165 | 201 | 199 | 220 | 213 | 219 | 285 |
-| Written to disk | 164 | 193 | 190 | 208 | 217 | 222 | 216 |
-| Read from disk | 0 | 31 | 36 | 52 | 78 | 91 | 125 |
-| Blocks for each batch | | 0.30 | 0.25 | 0.25 | 0.31 | 0.19 | 0.14 |
-| *Phases, seconds: half of the machines, and 90%* | | | | | | | |
-| Hosts' first start, until ready | | 24, 28 | | 6.4, 8.3 | 32, 44 | | 11, 13 |
-| Generators create tenants | | 17, 18 | | 2.8, 2.9 | 6.1, 6.5 | | 8.3, 8.6 |
-| Generators fill in 40M rows | 0.3 | 1.3, 1.5 | | 3.3, 3.6 | 2.0, 2.2 | | 1.2, 1.3 |
-| Warm-up, until a generator's limits first held | | 107, 167 | | 153, never | never | never | never |
-| *Requests, ms* | | | | | | | |
-| Acknowledgement | 6 | 196, 400 | 475 to **750** | 265, **520** | 300, **3,400** | **2,600 to 3,400** | **4,450 to 7,200** |
-| Alert | 6 | 15, **120** | **255 to 680** | 22, **142** | 67, **12,800** | **1,200 to 6,400** | **4,400 to refused** |
-| Panel up to an hour | 6 | 22, 146 | | 34, 218 | 91, **refused** | | |
-| Longer panel | 6 | 21, 142 | | 33, 224 | 90, **refused** | | |
-| First-time query | | 28, 305 | | 47, 530 | 92, **refused** | | |
-| The ten largest tenants' p99: alerts; panels | | **152**; 222 | | **238; 400** | **14,000; refused** | | |
-| Answered, % | | 100 | 100 | 100 | **99.26** | 100 to **98.7** | **99.3 to 95.4** |
-| *Where the mean batch was, ms* | | | | | | | |
-| Lingering, or waiting for the batch that saves its block | | 158 | | 209 | 232 | | 1,140 |
-| Putting the block | 2 | 8 | | 11 | 14 | | 25 |
-| Calling the log | 4 | 8 | | 13 | 25 | | 83 |
-| *Where the mean query was on its shards' nodes, ms* | | | | | | | |
-| Waiting for the log's position, and a snapshot there | 4 | 17 | 22 | 16 | 76 | 103 | 470 |
-| Waiting for a processor | | | | 0.3 | 248 | | 670 |
-| Waiting for a view | | | | 2 | 82 | | 390 |
-| In a scan, waiting for its next block | | 2 | | 5 | 12 | | 135 |
-| *Hosts' cores, % of the time: the median in D and E, and otherwise the mean* | | | | | | | |
-| Working | | 33 | 36 | 40 | 64 | 70 | 74 |
-| Stolen | | 6 | 14 | 15 | 5 | 12 | 12 |
-| Idle | | 59 | 50 | 45 | 26 | 18 | 13 |
+| | The limit | D | J | H | E | K | G | R |
+| --- | --: | --: | --: | --: | --: | --: | --: | --: |
+| Build | | 817c3778 | 76604a7c | 81aeed14 | 817c3778 | 81aeed14 | 81aeed14 | e0b611f7 |
+| Log nodes | | 33 | 33 | 22 | 33 | 33 | 22 | 33 |
+| Events a second sent, and tenants | | 20M, 1,500 | 19M, 1,425 | 20M, 1,500 | 40M, 3,000 | 40M, 3,000 | 40M, 3,000 | 40M, 3,000 |
+| Seconds of the load that were measured | | 120 to 180 | 40 to 140 | 120 to 270 | 45 to 90 | 45 to 90 | 45 to 90 | 120 to 220 |
+| How full alerts' and panels' windows were, % | | 50, 7 | about 30, 4 | 64, 9 | 23, 3 | about 23, 3 | about 23, 3 | about 55, 8 |
+| Events saved a second | 120M | 20.0M | 19.0M | 20.0M | 40.1M | **39.7M** | **38.5M** | **39.2M** |
+| *CPU for an event, µs* | | | | | | | | |
+| All work of the machines | 2.2 | 8.5 | 9.8 | 10.3 | 8.1 | 9.1 | 9.9 | 9.9 |
+| Query nodes | 0.10 | 1.61 | 2.32 | 2.73 | 2.52 | 2.85 | 3.23 | 3.45 |
+| Ingest nodes | 0.62 | 1.60 | 1.92 | 1.98 | 1.66 | 1.95 | 2.06 | 1.85 |
+| Blob nodes | | 0.96 | 0.90 | 1.09 | 0.85 | 0.93 | 1.13 | 1.04 |
+| Compactors | 0.30 | 0.45 | 0.84 | 0.86 | 0.49 | 0.88 | 0.92 | 0.81 |
+| Log nodes | | 0.65 | 0.70 | 0.49 | 0.41 | 0.37 | 0.27 | 0.33 |
+| Retention workers | | 0.12 | 0.12 | 0.13 | 0.09 | 0.10 | 0.10 | 0.08 |
+| The tunnel, and the kernel's threads | 1.2 | 3.69 | 3.64 | 3.57 | 2.52 | 2.40 | 2.56 | 2.63 |
+| Stolen, on top of all work | | 2.63 | 3.64 | 3.83 | 1.21 | 1.51 | 1.65 | 1.30 |
+| *Bytes for an event* | | | | | | | | |
+| Received by hosts | 165 | 201 | 199 | 220 | 213 | 219 | 285 | about 320 |
+| Written to disk | 164 | 193 | 190 | 208 | 217 | 222 | 216 | 239 |
+| Read from disk | 0 | 31 | 36 | 52 | 78 | 91 | 125 | 155 |
+| Blocks for each batch | | 0.30 | 0.25 | 0.25 | 0.31 | 0.19 | 0.14 | 0.15 |
+| *Phases, seconds: half of the machines, and 90%* | | | | | | | | |
+| Hosts' first start, until ready | | 24, 28 | | 6.4, 8.3 | 32, 44 | | 11, 13 | 18, 58 |
+| Generators create tenants | | 17, 18 | | 2.8, 2.9 | 6.1, 6.5 | | 8.3, 8.6 | 7.2, 7.5 |
+| Generators fill in 40M rows | 0.3 | 1.3, 1.5 | | 3.3, 3.6 | 2.0, 2.2 | | 1.2, 1.3 | 1.3, 1.5 |
+| Warm-up, until a generator's limits first held | | 107, 167 | | 153, never | never | never | never | never |
+| *Requests, ms* | | | | | | | | |
+| Acknowledgement | 6 | 196, 400 | 475 to **750** | 265, **520** | 300, **3,400** | **2,600 to 3,400** | **4,450 to 7,200** | **3,100 to 5,250** |
+| Alert | 6 | 15, **120** | **255 to 680** | 22, **142** | 67, **12,800** | **1,200 to 6,400** | **4,400 to refused** | **3,200 to 9,000** |
+| Panel up to an hour | 6 | 22, 146 | | 34, 218 | 91, **refused** | | | **refused** |
+| Longer panel | 6 | 21, 142 | | 33, 224 | 90, **refused** | | | **refused** |
+| First-time query | | 28, 305 | | 47, 530 | 92, **refused** | | | |
+| The ten largest tenants' p99: alerts; panels | | **152**; 222 | | **238; 400** | **14,000; refused** | | | |
+| Answered, % | | 100 | 100 | 100 | **99.26** | 100 to **98.7** | **99.3 to 95.4** | **95.1 to 97.7** |
+| *Where the mean batch was, ms* | | | | | | | | |
+| Lingering, or waiting for the batch that saves its block | | 158 | | 209 | 232 | | 1,140 | 970 |
+| Putting the block | 2 | 8 | | 11 | 14 | | 25 | 26 |
+| Calling the log | 4 | 8 | | 13 | 25 | | 83 | 56 |
+| *Where the mean query was on its shards' nodes, ms* | | | | | | | | |
+| Waiting for the log's position, and a snapshot there | 4 | 17 | 22 | 16 | 76 | 103 | 470 | 406 |
+| Waiting for a processor | | | | 0.3 | 248 | | 670 | 523 |
+| Waiting for a view | | | | 2 | 82 | | 390 | 427 |
+| In a scan, waiting for its next block | | 2 | | 5 | 12 | | 135 | 131 |
+| *Hosts' cores, % of the time: the median in D and E, and otherwise the mean* | | | | | | | | |
+| Working | | 33 | 36 | 40 | 64 | 70 | 74 | 76 |
+| Stolen | | 6 | 14 | 15 | 5 | 12 | 12 | 10 |
+| Idle | | 59 | 50 | 45 | 26 | 18 | 13 | 14 |
 
-Stages come from goroutine profiles by Little's law. A blank cell was too small, or was not worked out. Processes' times add up to as much as 9% more than the machines', which the kernel counts by ticks.
+R's bytes received are the 268 that its hosts sent and the 53 that arrive. One of its generators fell far behind, so the load was a little under 40M. Stages come from goroutine profiles by Little's law. A blank cell was too small, or was not worked out. Processes' times add up to as much as 9% more than the machines', which the kernel counts by ticks.
 Over J's seconds, H's alerts were at 107 to 222 ms, it waited 18 ms for the log, and its query nodes took 2.69 µs. H also missed the ten largest tenants' alert p99.9, with 1.86 s, and its memory grew by 40%.
 
 ### The top of the profiles
@@ -81,6 +82,31 @@ These are shares of each role's CPU in H, with callees, over 20 s on all hosts.
 | Blob | System calls 57%. Puts 29%, reading files 14%. |
 | Compactor | `Merge.Write` 43%, summaries 26%. |
 | Log | System calls 36%, sending 15%, applying records 14%. 41% is under the node's one lock. |
+
+In R the shares were much the same. Views' steps took 33% of query nodes, grouping 25%, copying rows 14%, serving the queries 14% and allocation 10%. Blob nodes spent 26% on reading and 18% on puts.
+
+## How R collapsed
+
+These are sums over the cluster. One query node was killed at 220 s, and `host` started it again.
+
+| Seconds of the load | 0 to 30 | 60 to 90 | 120 to 150 | 180 to 210 | 210 to 240 | 240 to 270 |
+| --- | --: | --: | --: | --: | --: | --: |
+| Events saved a second | 37.6M | 39.3M | 39.4M | 38.9M | 34.6M | 31.2M |
+| Queries answered a second | 6,030 | 6,190 | 6,160 | 5,760 | 4,640 | 1,270 |
+| Idle cores | 136 | 108 | 73 | 59 | 44 | 54 |
+| Bytes that query nodes fetched, GB/s | 1.6 | 2.6 | 4.6 | 6.7 | 6.9 | 5.6 |
+| Bytes that hosts sent, GB/s | 4.6 | 6.7 | 9.2 | 11.7 | 12.6 | 11.2 |
+| Hedged reads of blobs a second | 550 | 1,400 | 3,200 | 5,300 | 7,000 | 8,200 |
+| Hedges that the budget denied | 180 | 780 | 4,600 | 12,000 | 55,000 | 100,000 |
+| Shards that a query's node gave up, a second | 4 | 36 | 173 | 257 | 2,480 | 8,640 |
+| Shards that query nodes follow | 5,700 | 6,600 | 7,900 | 8,800 | 10,100 | 16,400 |
+| Replicas of logs without a leader | 100 | 70 | 210 | 1,080 | 1,400 | 6,580 |
+
+The budget held hedges to a tenth of G's. But the cluster was not level before the kill, and **one run can't say whether it would have collapsed without it.** Query nodes fetched ever more as their windows filled, until the average host sent about 190 MB/s. The typical one of the earlier machines could send 213.
+Log nodes' packets share that network, so they lost sight of each other: 4 times a second at 150 s, 15 times at 200 s and 81 times at 250 s. Reads then ran out of time, and each sent its shard to a second node, which fetched it anew.
+In the last 10 s of the load a third of the requests were answered. Within 80 s of its end, every tenant's total had been read.
+
+So **the next limit is most likely the network, and what fills it is query nodes' reads.** At 180 s they fetched 170 bytes for each event, which is five times its block. [Eighteen hosts](levelling-off.md#what-is-left) showed the same.
 
 ## How G collapsed
 
@@ -149,16 +175,16 @@ The gains are worked out from the table, and not measured.
 
 | | Kind | Change | Gain |
 | --- | --- | --- | --- |
-| 1 | Collapse | **Give hedged reads of blobs a budget,** such as a twentieth of all reads. Their delay now grows by 200 ms at most, and only when a hedge loses. | In G's collapse, most of 110,000 reads a second and of 3.6 GB/s. |
-| 2 | Collapse | **Keep the control log readable when log nodes are behind,** with a queue or nodes of its own. Until then, give 64 hosts `--log 33`. | A late data log no longer stops every request at its token. |
-| 3 | Busy | **Give query nodes less to do.** At this size they have not become cheaper. | From 2.85 µs to the bar of 0.75 frees 84 cores. |
+| 1 | Collapse | **Bound a query node's work as a whole, and give a budget to the second try of a shard that timed out.** Hedged reads [have had one](../hedge-budget.md) since R. | In R, up to 5 GB/s of fetches, and the 8,000 second tries a second of its collapse. |
+| 2 | Collapse | **Keep log nodes' packets from queueing behind blobs,** by a class of traffic or by hosts of their own. The control log already has its own connections, and passes the data at a log node. | A full network no longer starts elections. |
+| 3 | Busy | **Give query nodes less to do.** At this size they have not become cheaper. | From R's 3.45 µs to the bar of 0.75 frees 108 cores. |
 | 4 | Busy | **Send fewer messages.** At 20M, blob nodes answer 32,000 calls a second for 7,500 blocks. Twice the events take the tunnel only from 71 to 95 cores. | Up to 1.2 µs in the tunnel, and 0.7 in blob, log and retention nodes. |
 | 5 | Busy | **Trim ingest's work around its loops.** [The options](../write-path-floor.md) are all small. | 0.8 µs, to the bar of 1.15. |
 | 6 | Waiting | **Find the rest of the wait for the log.** [Witnesses](../reads-with-witnesses.md) took a round trip away, yet it fell only from 22 ms to 18, with a third fewer log nodes. One witnessed read in eight is hedged, and reads are still answered under the node's lock. | Up to 12 ms of a typical alert's 22. |
 | 7 | Tail | **Spread a large tenant over more query nodes.** | It used four to eight hosts of twelve. |
 
 Twice the limit is 4.4 µs, and K took 9.1. Changes 3, 4 and 5 together would give about 4.3, so all three are needed.
-No number of cores is known to hold every limit at 40M. H nearly did at 39,000 events/s a core, which would be about 1,000 such cores.
+No number of cores is known to hold every limit at 40M. H nearly did at 39,000 events/s a core, which would be about 1,000 such cores. [A later run](levelling-off.md) at 42,000 answered everything through two kills, but missed four limits on waits, with 19% of its time stolen.
 
 ## The earlier runs
 
@@ -186,7 +212,7 @@ All but one of the 33,545 failed batches were refused as a surge, though no tena
 ## What flatters and what harms
 
 - **Windows were thin,** since a disk had 24 GB free, and the time on the machines was limited. E and K are little more than cold starts.
-- **The largest tenant sent 204,000 events/s.** The standard load repeats one group of 75 tenants for each 1M. There were no faults, no real rules and no TLS.
+- **The largest tenant sent 204,000 events/s.** The standard load repeats one group of 75 tenants for each 1M. There were no faults but R's kill, no real rules and no TLS.
 - **The later machines were probably slower.** I did not measure their speeds, but ingest nodes took a fifth longer on them with either build. Their compactors also made summaries, which D's and E's did not.
 - **Stolen time** was 9 to 15% on average, and differed between runs. In H, 12 to 20 query nodes [left their work to others](../relieving-a-full-host.md) for it. Generators lost as much, and their lag's p99 was 32 ms in H.
 - **The builds differ by many commits,** so the table does not say what each gained. No older build ran at 40M on the later machines.
@@ -204,16 +230,18 @@ shardlog init --cluster cluster.json --host $HOST    # on all hosts, before any 
 shardlog host --cluster cluster.json --host $HOST
 standard --cluster cluster.json --rate 40M --history 40M --seed 9031 --warmup 120s --duration 90s --check-for 2s \
   --generators 40 --slice $I --start-at $UNIX_TIME --json slice-$I.json
+# R: with --duration 150s --disturb mark@100s
 standard --cluster cluster.json --whale --rate 4700k --history 10M --seed 9020 --warmup 90s --duration 130s
 writepath.test -test.run none -test.cpu 1 -test.bench 'Compact/middling/keys|ParseAndEncode/standard/1000$'   # one on each core
 ```
 
-The seeds of A to E were 8001, 8002, 8003, 8002 and 8004. G, J and K had 9031, and H 9032. Each run needs a new plan.
+The seeds of A to E were 8001, 8002, 8003, 8002 and 8004. G, J, K and R had 9031, and H 9032. Each run needs a new plan.
 
 ## What I got wrong
 
 - J was to be 76604a7c at 40M. 21 generators missed their start time, as some had twice before. I read only one generator's log, and reported that the older build held 40M and that the newer one was worse. Add up all generators before you believe a run.
 - I saw in the rehearsal that 13% of the reads of blobs were hedged, and left that for later.
+- I took the hedges for the whole of G's collapse. They were what made it quick.
 - I chose 22 log nodes without a run that showed them to be enough.
 - I first reported A as a collapse that would last. Its later samples show that it was ending.
 - I expected the stolen time to set B's tail, as [earlier runs](../real-machines.md) had guessed. But the quietest hosts had nearly as many slow queries as the typical one, which led to the stall.

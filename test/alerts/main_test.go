@@ -1,4 +1,4 @@
-// Package alerts holds real clusters to docs/alerts.md, from outside.
+// Package alerts holds real clusters to docs/reference/alerts.md, from outside.
 package alerts
 
 import (

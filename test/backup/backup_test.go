@@ -1,4 +1,4 @@
-// Package backup holds `shardlog backup` and `restore` to docs/backup.md, from outside.
+// Package backup holds `shardlog backup` and `restore` to docs/operations/backup.md, from outside.
 package backup
 
 import (

@@ -30,6 +30,16 @@ const (
 	scrapes = kills + " --also=samples --no-erasure"
 	// writeFlood needs nodes that take few batches at once.
 	writeFlood = "--faults=write-flood,kill --hold=1s --duration=15s --memory=128MiB --require=ingest_door_refusals_total,ingest_paced_refusals_total,ingest_door_batches_total"
+	// These reach paths that the usual faults don't. TestPromisesOnRarePaths runs them without a bug.
+	damagedCopies = "--faults=damaged-copies,kill --hold=1s --rest=5s --duration=30s --rate=4000 --require=blob_doubtful_found_total"
+	starvedFlood  = "--faults=starved-flood,kill --hold=1s --duration=15s --no-erasure --require=ingest_narrowed_refusals_total"
+	skippedTicks  = "--faults=delay-and-loss,pause,kill --hold=3s --duration=30s --no-erasure --require=ingest_skipped_ticks_total"
+	fullHost      = "--faults=full-host,kill --then=kill-all --hold=2s --duration=20s --no-erasure"
+	robbedHost    = "--faults=robbed-host,kill --then=kill-all --hold=2s --duration=20s --no-erasure"
+	wideQueries   = "--faults=kill,cut-minority,pause --hold=2s --duration=40s --no-erasure --shards=64 --ease=3 --require=query_wide_turns_total"
+	// widerQueries has failed as "fresh" on five busy cores, which docs/known-issues.md lists.
+	widerQueries = "--faults=kill,cut-minority,pause --hold=2s --duration=40s --no-erasure --shards=128 --require=query_wide_turns_total"
+	longScrapes  = scrapes + " --duration=30s --long-scrapes --require=ingest_routed_sample_batches_total"
 	// lateResends lasts for several lives of a key.
 	lateResends = "--faults=kill --hold=1s --duration=80s --key-window=12s --also=marks"
 	summarized  = "--faults=kill --hold=1s --rest=3s --duration=40s --no-erasure --also=summaries"
@@ -39,6 +49,8 @@ const (
 	restarts = "--faults=kill-all,rolling-restart --hold=1s --rest=12s --duration=100s --watch-rate=10000" +
 		" --require=query_view_events_total:slice_served,query_view_events_total:slice_repaired"
 )
+
+const queryClock = "Hurry: n.file.Hurry, Now: n.clock.Estimate, Clock: n.clock,\n\t}, n.logger, n.metrics)\n\tif err"
 
 var plantedBugs = []plantedBug{
 	{history.Recovers, "blocks are merged once, and never again", "compactor/plan/plan.go",
@@ -104,7 +116,7 @@ var plantedBugs = []plantedBug{
 	{history.Deletes, "a repeated delete is applied again", "shard/keys.go",
 		"return Verdict{First: first.Position, Span: uint32(first.Shard), Meaning: m.meanings[key]}, true", "return Verdict{}, false", kills},
 	{history.Refusals, "a batch is refused after it was saved", "ingest/save.go",
-		"if g.saved.Position != 0 {", "if g.saved.Position%32 == 1 {\nreturn Receipt{}, apierr.New(apierr.OverLimit, \"busy\")\n} else if g.saved.Position != 0 {", kills},
+		"	n.metrics.repeatedEvents.Add(float64(b.leftOut))\n	return Receipt{Events", "if g.saved.Position%32 == 1 {\nreturn Receipt{}, apierr.New(apierr.OverLimit, \"busy\")\n}\nreturn Receipt{Events", kills},
 	{history.Once, "a block that leaves on a tick has only its first batch's key", "ingest/store.go", "	block := *b\n",
 		"block := *b\nfor i := 1; g.ticks > 0 && i < len(b.Batches); i++ {\nblock.Batches[i].Key[15]++\n}\n", kills + " --require=ingest_ticked_batches_total"},
 	{history.Refusals, "a batch that is refused at the door goes on to be saved", "httpserver/door.go", "	return true, err\n", "return false, err\n", writeFlood},
@@ -121,7 +133,7 @@ var plantedBugs = []plantedBug{
 	{history.Retention, "events expire ten seconds early", "shard/apply_blocks.go",
 		"return min(c.Time, cmp.Or(witnessed, c.Time))", "return min(c.Time, cmp.Or(witnessed, c.Time)).Add(10e9)", "--faults=clock-skew --hold=4s --duration=30s"},
 	{history.Exact, "now() is the query node's own clock", "node/roles.go",
-		"Hurry: n.file.Hurry, Now: n.clock.Estimate, Clock: n.clock,\n\t}, n.logger, n.metrics)\n\tif err", "Hurry: n.file.Hurry, Now: n.now,\n\t}, n.logger, n.metrics)\n\tif err",
+		queryClock, "Hurry: n.file.Hurry, Now: n.now,\n\t}, n.logger, n.metrics)\n\tif err",
 		"--faults=clock-skew --hold=4s --duration=30s"},
 	{history.Retention, "retention deletes stop after the first", "retention/due.go",
 		"if before > never.Add(-retention) {", "if true {", kills},
@@ -229,6 +241,22 @@ var plantedBugs = []plantedBug{
 	{history.Samples, "the lesser of two samples wins", "block/samples.go",
 		"CompareValues(values[b], values[a]) > 0", "CompareValues(values[b], values[a]) < 0", scrapes},
 	{history.Samples, "SQL looks for repeats in each node's shards alone", "query/leaf/samples.go", "return ErrSamplesApart", "return nil", scrapes + " --duration=40s"},
+	{history.Samples, "samples that are routed by their series get those as a key", "ingest/samples.go",
+		"b.Key = shard.WithPartition(b.Key, uint32(affinity))", "b.Key, b.Keyed = shard.WithPartition(shard.Key{}, uint32(affinity)), true", longScrapes},
+	{history.Once, "the batches that skip a tick lose their keys", "ingest/tick.go",
+		"next.skipped = d.skipped + 1", "next.skipped = d.skipped + 1\nfor _, b := range g.batches {\nb.Key[15]++\n}", skippedTicks},
+	{history.Refusals, "a batch is refused once it is saved, if the window has narrowed meanwhile", "ingest/ingest.go",
+		"	receipt, err := n.saveWithinWindow(ctx, b)\n", "receipt, err := n.saveWithinWindow(ctx, b)\n" +
+			"if w := &n.overload.window; err == nil && w.width < w.widest && n.overload.wouldRefuse(t.ID) {\nerr = ErrTooMany\n}\n", starvedFlood},
+	{history.Refusals, "a full host saves the batch that it turns down", "ingest/forward.go",
+		"		return rpc.Reply{}, rpc.Errorf(codeCordoned,", "_, _ = n.gather(ctx, readHead(r), r.Rest())\nreturn rpc.Reply{}, rpc.Errorf(codeCordoned,", fullHost},
+	{history.Recovers, "a robbed host never takes its work back", "node/slow.go", "if robbed && own.Stolen >= keptShare {", "if robbed {", robbedHost},
+	{history.Covers, "a shard that takes its turn goes by an earlier round's position", "query/leaf/snapshots.go",
+		"		attempts[i].roundShard = roundShard{round, s}\n", "attempts[i].roundShard = roundShard{round, s}\nif i >= narrowShards {\nattempts[i].round = uint64(time.Now().Unix() / 10)\n}\n", wideQueries},
+	{history.Recovers, "a start drops the copies that it doubts", "blob/volume/load.go", " || chunksOf(rec.name, object).intact() > 0", " || object.Data == nil", damagedCopies},
+	{history.Restorable, "now() is hours behind in a restored cluster", "node/roles.go", queryClock,
+		"Hurry: n.file.Hurry, Now: func() time.Time { return n.clock.Estimate().Add(-time.Hour * time.Duration(len(n.file.AdminTokenHashes))) }," +
+			"\n}, n.logger, n.metrics)\nif err", kills + " --also=backups"},
 	{history.NoGuess, "a log carries on from one stale replica", "log/core/restart.go",
 		"undamaged >= v.majority()", "undamaged > 0", kills + " --doom=log-majority-lost"},
 	{history.NoGuess, "a missing block is taken to be empty", "query/scan/run.go",
@@ -258,6 +286,24 @@ func TestPromisesOfSavedSlices(t *testing.T) {
 	t.Log(out)
 	if err != nil {
 		t.Fatal(err)
+	}
+}
+
+func TestPromisesOnRarePaths(t *testing.T) {
+	if os.Getenv("SHARDLOG_CHECK_BUGS") == "" {
+		t.Skip("needs root, and several cores to itself for minutes; set SHARDLOG_CHECK_BUGS=1")
+	}
+	for name, flags := range map[string]string{
+		"damaged copies": damagedCopies, "narrowed window": starvedFlood, "skipped ticks": skippedTicks,
+		"full host": fullHost, "robbed host": robbedHost, "wide queries": wideQueries, "wider queries": widerQueries, "routed samples": longScrapes,
+	} {
+		t.Run(name, func(t *testing.T) {
+			out, err := check(t, harness.Binary(t), strings.Fields(small+flags+" --seed="+cmp.Or(os.Getenv("SHARDLOG_CHECK_SEED"), "1"))...)
+			t.Log(out)
+			if err != nil {
+				t.Fatal(err)
+			}
+		})
 	}
 }
 

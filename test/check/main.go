@@ -1,7 +1,7 @@
 //go:build linux
 
 // Check tests Shardlog's promises from outside, while nodes fail under load.
-// docs/testing.md lists its checks, and says how to run it.
+// docs/internals/testing.md lists its checks, and says how to run it.
 package main
 
 import (
@@ -40,13 +40,14 @@ func main() {
 }
 
 type loadFlags struct {
-	Seed      int           `default:"1" help:"Fixes the events, the requests and the faults."`
-	Duration  time.Duration `default:"1m" help:"How long to go on for, at least."`
-	Rate      int           `default:"4000" help:"Events a second."`
-	WatchRate int           `default:"400" help:"Further events a second, for the datasets that repeating queries watch."`
-	Ease      int           `default:"1" help:"Make requests this many times less often, for many nodes on few processors."`
-	Also      []string      `help:"Further clients, or 'all': ${also}. Backups need a cluster that is started here, without TLS. These are not among 'all': ${features}."`
-	Pagers    bool          `help:"Have the rules notify stand-ins for PagerDuty and an Alertmanager too, which must end up believing what the rules say."`
+	Seed        int           `default:"1" help:"Fixes the events, the requests and the faults."`
+	Duration    time.Duration `default:"1m" help:"How long to go on for, at least."`
+	Rate        int           `default:"4000" help:"Events a second."`
+	WatchRate   int           `default:"400" help:"Further events a second, for the datasets that repeating queries watch."`
+	Ease        int           `default:"1" help:"Make requests this many times less often, for many nodes on few processors."`
+	Also        []string      `help:"Further clients, or 'all': ${also}. Backups need a cluster that is started here, without TLS. These are not among 'all': ${features}."`
+	Pagers      bool          `help:"Have the rules notify stand-ins for PagerDuty and an Alertmanager too, which must end up believing what the rules say."`
+	LongScrapes bool          `help:"With the feature samples, give some requests so many series that they are routed to partitions by those."`
 
 	elsewhere  bool
 	ownAddress string
@@ -76,7 +77,7 @@ func (f loadFlags) connect(t *nemesis.Topology, nodes drive.Nodes, record *histo
 	return drive.New(drive.Config{
 		Seed: f.Seed, KeyWindow: time.Duration(t.KeyWindow), AdminToken: t.AdminToken, Nodes: nodes, Authority: t.Authority, Trust: t.Trust,
 		Rate: f.Rate, WatchRate: f.WatchRate, Ease: max(1, f.Ease), Length: f.Duration, Also: f.Also, Pagers: f.Pagers, Elsewhere: f.elsewhere,
-		OwnAddress: f.ownAddress,
+		OwnAddress: f.ownAddress, LongScrapes: f.LongScrapes,
 	}, record)
 }
 

@@ -62,7 +62,14 @@ func (c *runCommand) Run() error {
 	if (c.BlobStore == "") != (c.BlobFiles == "") {
 		return errors.New("--blob-store and --blob-files go together")
 	}
+	if c.needsMachines() && (c.TLS || os.Geteuid() != 0) {
+		return fmt.Errorf("the faults %v need root, and a cluster without TLS", nemesis.MachineFaults)
+	}
 	return c.judgeRun(c.loadFlags, c.KeyWindow, c.exercise)
+}
+
+func (c *runCommand) needsMachines() bool {
+	return slices.ContainsFunc(slices.Concat(c.Faults, c.Then), func(kind string) bool { return slices.Contains(nemesis.MachineFaults, kind) })
 }
 
 func (c *runCommand) exercise(record *history.Recorder) error {
@@ -74,7 +81,7 @@ func (c *runCommand) exercise(record *history.Recorder) error {
 	}
 	cluster, err := nemesis.Start(nemesis.Config{
 		Binary: c.Binary, NextBinary: c.NextBinary, Dir: c.Dir, Nodes: [len(nemesis.Roles)]int(c.Nodes), Shards: c.Shards, Replicas: c.Replicas,
-		BlobStore: c.BlobStore, BlobFiles: c.BlobFiles, Alike: c.Alike, ErasureCoding: c.Coding,
+		BlobStore: c.BlobStore, BlobFiles: c.BlobFiles, Alike: c.Alike, ErasureCoding: c.Coding, Machines: c.needsMachines(),
 		KeyWindow: c.KeyWindow, Memory: c.Memory, Hurry: c.Hurry, TLS: c.TLS, PartitionRate: float64(c.Rate / 20), Mounts: os.Getenv(isolated) != "",
 	})
 	if err != nil {

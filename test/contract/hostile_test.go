@@ -48,13 +48,28 @@ func TestHostileClients(t *testing.T) {
 		if !n.Alive() {
 			t.Errorf("%s died", n.Name)
 		}
-		status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", n.PID))
-		if _, peak, ok := strings.Cut(string(status), "VmHWM:"); ok && !harness.Race() {
-			if kib, _ := strconv.Atoi(strings.Fields(peak)[0]); kib > 512<<10 {
-				t.Errorf("%s took %d MiB, which is over its budget", n.Name, kib>>10)
-			}
+		if harness.Race() {
+			continue
+		}
+		if peak := statusBytes(n, "VmHWM:"); peak > 512<<20 {
+			t.Errorf("%s took %d MiB, which is over its budget", n.Name, peak>>20)
+		}
+		// NA9. The heap may reach the runtime's limit, which does not count the binary's pages.
+		limit, _ := n.Metric("go_gc_gomemlimit_bytes")
+		if pages := statusBytes(n, "RssFile:"); limit == 0 || int(limit)+pages > 512<<20 {
+			t.Errorf("%s may take %d MiB beside %d of its binary", n.Name, int(limit)>>20, pages>>20)
 		}
 	}
+}
+
+// statusBytes returns a size from the kernel's status of a node's process, or zero if it has none.
+func statusBytes(n *harness.Node, name string) (bytes int) {
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", n.PID))
+	if _, rest, ok := strings.Cut(string(status), name); ok {
+		kib, _ := strconv.Atoi(strings.Fields(rest)[0])
+		return kib << 10
+	}
+	return 0
 }
 
 // sendUntil wants every one of its small batches saved at the first try.

@@ -1,4 +1,4 @@
-// Package contract holds real clusters to docs/api.md, from outside.
+// Package contract holds real clusters to docs/reference/api.md, from outside.
 package contract
 
 import (

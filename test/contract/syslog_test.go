@@ -50,7 +50,7 @@ func (d syslogDaemon) start(t *testing.T, serverURL, token string, withIDs bool)
 	if found, _ := filepath.Glob(d.needs); found == nil {
 		t.Skipf("it needs %s, which .ci/run installs", d.name)
 	}
-	manual, err := os.ReadFile("../../docs/shippers.md")
+	manual, err := os.ReadFile("../../docs/reference/shippers.md")
 	_, settings, found := strings.Cut(string(manual), "```"+d.name+"\n")
 	if !found {
 		t.Fatalf("the manual has no configuration for %s: %v", d.name, err)

@@ -12,7 +12,7 @@ import (
 	"github.com/lanternwatch/shardlog/test/harness"
 )
 
-const recoveryPage = "../recovery.md"
+const recoveryPage = "../operations/recovery.md"
 
 // disasters has a test for each section of that page that has commands, but for sendingAgain, which two of them go on to.
 // test/scenario fills real disks, and test/backup and test/contract set clocks wrong. Here those sections' commands only run.

@@ -37,7 +37,7 @@ func TestFormatsChangeOnlyOnPurpose(t *testing.T) {
 Pinned:
 %sNow:
 %s1. If the last release could misread the new bytes, write them only once the next cluster version is active,
-   and go on reading the old ones: see "Changing a stored format" in docs/formats/README.md.
+   and go on reading the old ones: see "Changing a stored format" in docs/internals/formats.md.
 2. Then run this, also after a conflict in %s, and commit that file:
    SHARDLOG_PIN_FORMATS=1 go test ./test/layers -count=1`, lacking(now, pinned), lacking(pinned, now), pinsFile)
 	}

@@ -1,4 +1,4 @@
-// Package layers holds the tree to the import rules in docs/architecture.md.
+// Package layers holds the tree to the import rules in docs/internals/architecture.md.
 package layers
 
 import (
@@ -98,7 +98,7 @@ func objection(dir, imported string) string {
 	case !fromInternal:
 		return ""
 	case fromLayer < 0:
-		return "give its folder a layer, here and in docs/architecture.md"
+		return "give its folder a layer, here and in docs/internals/architecture.md"
 	case slices.Contains(pure, from) && (slices.Contains([]string{"os", "net", "net/http"}, imported) || toInternal && to == "rpc"):
 		return "it must do no I/O"
 	case fromFolder == "log" && toInternal && (toFolder == "shard" || toFolder == "block"):

@@ -53,7 +53,7 @@ var credentials = rpc.Config{Cluster: "logcluster", Secret: "only for tests on l
 // Start formats the nodes' folders and starts them.
 func Start(o Options) (*Cluster, error) {
 	c := &Cluster{spec: log.Cluster{Shards: o.Shards, Replicas: o.Replicas}}
-	addrs, release, err := launch.ClaimAddresses(o.Nodes)
+	addrs, release, err := launch.ReserveAddresses(o.Nodes)
 	if err != nil {
 		return nil, err
 	}

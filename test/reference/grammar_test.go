@@ -6,7 +6,7 @@ type symbol struct{ leaves, rules string }
 // grammar generates what PostgreSQL accepts, with a symbol for each of its types.
 //
 // It leaves out the differences that the contract itself asks for, which
-// docs/sql.md lists, such as / on integer fields and -0. An <inexact> number may differ
+// docs/reference/sql.md lists, such as / on integer fields and -0. An <inexact> number may differ
 // in its last digits, so nothing is ever computed from one.
 var grammar = map[string]symbol{
 	"any": {rules: `<int>; <numeric>; <float>; <inexact>; <text>; <text>; <text>; <bool>; <instant>; <timestamp>; <date>; <interval>; <clock>;

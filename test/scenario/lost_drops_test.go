@@ -13,7 +13,7 @@ import (
 	"github.com/lanternwatch/shardlog/test/harness"
 )
 
-// KEE4, and KEE6: the steps are those of docs/recovery.md.
+// KEE4, and KEE6: the steps are those of docs/operations/recovery.md.
 func TestLostDropsAreRepeatedAfterSendersHaveResumed(t *testing.T) {
 	t.Parallel()
 	l := start(t, client.Settings{}, "--shards=1", "--replicas=1", "--log=1", "--blob=1", "--query=1", "--ingest=1")
@@ -39,7 +39,7 @@ func TestLostDropsAreRepeatedAfterSendersHaveResumed(t *testing.T) {
 		t.Fatalf("the replay of the tenant's drop got %+v", got)
 	}
 	lost.epoch = epoch
-	if got := l.call(http.StatusConflict, lost).Error.Message; !strings.Contains(got, "docs/recovery.md") {
+	if got := l.call(http.StatusConflict, lost).Error.Message; !strings.Contains(got, "docs/operations/recovery.md") {
 		t.Errorf("the refusal does not lead to the steps: %s", got)
 	}
 	named := fmt.Sprintf(" --token %s --epoch %s", l.token, epoch)

@@ -77,7 +77,7 @@ func eventOf(dataset, who string, n int) request {
 	return request{"POST", "/v1/datasets/" + dataset + "/events", fmt.Sprint(who, n), "", fmt.Sprintf(`[{"who": %q}]`, who)}
 }
 
-// followTheRunbook takes the steps of docs/recovery.md, "Sending lost calls again", while senders replay
+// followTheRunbook takes the steps of docs/operations/recovery.md, "Sending lost calls again", while senders replay
 // all that they ever sent. prepare marks the moment to go back to, and returns the function that goes there.
 func followTheRunbook(t *testing.T, prepare func(*ledger) (rollBack func())) *ledger {
 	l := start(t, client.Settings{Partitions: 4, Autoscale: fixed}, "--shards=4", "--query=1", "--ingest=2")

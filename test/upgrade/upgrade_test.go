@@ -1,4 +1,4 @@
-// Package upgrade follows "Upgrade" in docs/operations.md, and docs/handover.md, on three hosts under load.
+// Package upgrade follows "Upgrade" in docs/operations/cluster.md, and docs/internals/handover.md, on three hosts under load.
 //
 // One test starts from the last release, which it builds from the repository's history.
 // The others' builds are of this tree, and differ in what the linker sets: their names, cluster versions and dialects.

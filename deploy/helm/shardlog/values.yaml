@@ -1,4 +1,4 @@
-# docs/operations.md has the steps. Each pod is one host of the cluster file.
+# docs/operations/cluster.md has the steps. Each pod is one host of the cluster file.
 image: shardlog:latest
 hosts: 3
 # Values of the nodes' label topology.kubernetes.io/zone. The hosts are then divided evenly between

@@ -119,9 +119,9 @@ func (a *Account) Grow(n int64) error {
 	return err
 }
 
-// Claim charges n bytes that are not allocated yet, if the pool has room. The account's limit is
+// ChargeAhead charges n bytes that are not allocated yet, if the pool has room. The account's limit is
 // left to the caller. It must not be a Part.
-func (a *Account) Claim(n int64) bool {
+func (a *Account) ChargeAhead(n int64) bool {
 	a.pool.mu.Lock()
 	defer a.pool.mu.Unlock()
 	fits := a.pool.fits(a, a.used+n)

@@ -19,7 +19,7 @@ import (
 
 // The types of target.
 const (
-	Webhook      = "webhook"
+	Webhook      = rules.Webhook
 	Alertmanager = "alertmanager"
 	Slack        = "slack"
 	PagerDuty    = rules.PagerDuty

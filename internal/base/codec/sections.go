@@ -22,6 +22,16 @@ type Section struct {
 // Optional returns a section that is written only if present.
 func Optional(t Tag, present bool, code func(*Codec)) Section { return Section{t, present, code} }
 
+// WhenDecoded returns the section, made to call done once it has been read.
+func (s Section) WhenDecoded(done func()) Section {
+	return Optional(s.tag, s.present, func(c *Codec) {
+		s.code(c)
+		if c.decoding {
+			done()
+		}
+	})
+}
+
 // Tag names a section within one format. Zero is reserved.
 type Tag uint8
 

@@ -90,8 +90,13 @@ func IsASCII(s string) bool {
 		return bits < 0x80
 	}
 	bits = binary.LittleEndian.Uint64(text[len(text)-8:])
-	for ; len(text) >= 8; text = text[8:] {
-		bits |= binary.LittleEndian.Uint64(text)
+	bits |= binary.LittleEndian.Uint64(text)
+	// The first and last eight bytes are done, so the whole aligned words between them are enough.
+	text = text[-uintptr(unsafe.Pointer(&text[0]))%8:]
+	if len(text) >= 8 {
+		for _, word := range unsafe.Slice((*uint64)(unsafe.Pointer(&text[0])), len(text)/8) {
+			bits |= word
+		}
 	}
 	return bits&0x8080808080808080 == 0
 }

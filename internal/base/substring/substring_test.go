@@ -78,3 +78,17 @@ func TestASieveKeepsEveryTextWithALiteral(t *testing.T) {
 		t.Errorf("only %d texts were ruled out", ruledOut)
 	}
 }
+
+func TestIsASCIISeesEachByteAtAnyAlignment(t *testing.T) {
+	const length = 48
+	for odd := range length {
+		text := strings.Repeat("a", odd) + "\x80" + strings.Repeat("a", length-odd-1)
+		for from := range length {
+			for to := from; to <= length; to++ {
+				if want := odd < from || odd >= to; IsASCII(text[from:to]) != want {
+					t.Fatalf("bytes %d to %d of %q did not give %t", from, to, text, want)
+				}
+			}
+		}
+	}
+}

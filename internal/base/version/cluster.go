@@ -7,7 +7,7 @@ import (
 
 // Cluster is a cluster version. It covers everything that nodes say to each other or store.
 // A change that the build before could misread takes a new one, and is used only once that is
-// active (control.View.ClusterVersion). See docs/formats/README.md.
+// active (control.View.ClusterVersion). See docs/internals/formats.md.
 type Cluster uint32
 
 // Baseline is the version of a cluster that records none. Builds before it had no version, and can't run beside it.
@@ -16,7 +16,7 @@ const Baseline Cluster = 2
 // V3 is the version of the release c1638c7. This build never runs below it, so only code that applies stored records may test for it.
 const V3 Cluster = 3
 
-// V4 is the version after that of the release c1638c7. docs/formats/README.md lists what it adds.
+// V4 is the version after that of the release c1638c7. docs/internals/formats.md lists what it adds.
 const V4 Cluster = 4
 
 // latest is a variable only so that test/upgrade can link a build that has another.

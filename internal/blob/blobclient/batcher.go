@@ -20,9 +20,12 @@ const (
 	batchCopies = 256
 	// aloneBytes is the size from which a node gives an object a file, and so an fsync, of its own.
 	aloneBytes = 1 << 20
-	// A call is slow after slowPut, plus the time that its bytes would take at slowPutBytesPerSecond.
+	// A call is slow after slowPut, plus the time that its bytes would take at slowPutBytesPerSecond,
+	// but not before slowFactor times the median call. On full hosts all calls are late, and
+	// blocks that were steered away from their readers' hosts would only add to the traffic.
 	slowPut               = 200 * time.Millisecond
 	slowPutBytesPerSecond = 20 << 20
+	slowFactor            = 4
 	slowPutsToEject       = 3
 	// batchTimeout ends a call to a node whose process lives but whose disk hangs.
 	batchTimeout = 2 * time.Minute
@@ -31,7 +34,8 @@ const (
 // batcher gathers the copies of concurrent puts into one call per node.
 type batcher struct {
 	client *Client
-	puts   atomic.Int64 // under way, and not told when to leave
+	puts   atomic.Int64  // under way, and not told when to leave
+	usual  runningMedian // of the calls
 
 	mu      sync.Mutex
 	forming map[*node]*batch
@@ -132,10 +136,12 @@ func (b *batcher) deliver(to *node, p *batch) {
 		puts[i] = a.put.request
 	}
 	var results protocol.Results
-	end := b.client.slowWriters.Watch(to.addr, slowPut+time.Duration(p.bytes)*time.Second/slowPutBytesPerSecond, b.client.ejections.Inc)
+	limit := max(slowPut+time.Duration(p.bytes)*time.Second/slowPutBytesPerSecond, slowFactor*b.usual.get())
+	began, end := time.Now(), b.client.slowWriters.Watch(to.addr, limit, b.client.ejections.Inc)
 	reply, err := b.client.call(p.ctx, to.addr, protocol.MethodPut, puts.Encode()...)
 	end(err == nil)
 	if err == nil {
+		b.usual.add(time.Since(began))
 		results, err = protocol.DecodeResults(reply, len(puts))
 	}
 	for i, a := range p.attempts {

@@ -64,15 +64,18 @@ type Client struct {
 	seed    maphash.Seed
 
 	hedgeAfter hedgeDelay
-	layouts    layouts
-	heard      heardClaims
+	budget     hedgeBudget
+	// heardAt has, by address, the time.Time at which each node last answered a read.
+	heardAt sync.Map
+	layouts layouts
+	heard   heardClaims
 	// coding is set once a node has said that the cluster has fragments.
 	coding atomic.Bool
 
 	// slowReaders has the nodes that lost to a hedge, and slowWriters those that are slow to store copies.
 	slowReaders, slowWriters *outlier.Detector
 
-	hedges, abandoned, ejections, degraded prometheus.Counter
+	hedges, denied, abandoned, ejections, degraded prometheus.Counter
 }
 
 var _ blob.Claimable = (*Client)(nil)
@@ -107,6 +110,7 @@ func New(cfg Config, logger *slog.Logger, registerer prometheus.Registerer) (*Cl
 	c := &Client{
 		pool: rpc.NewPool(cfg.RPC), logger: logger, cfg: cfg, seed: maphash.MakeSeed(),
 		hedges:      counter("hedged_reads_total", "Reads sent to another node because the first was slow."),
+		denied:      counter("denied_hedges_total", "Slow reads that were not sent to another node at once, because too many had been."),
 		abandoned:   counter("abandoned_copies_total", "Copies left to repair because their node was too far behind."),
 		ejections:   counter("ejections_total", "Times that new objects were steered away from a node that was slow to store them."),
 		degraded:    counter("degraded_reads_total", "Ranges of fragments that were rebuilt from the others for a reader."),
@@ -189,6 +193,9 @@ func (c *Client) Close() { c.pool.Close() }
 
 func (c *Client) call(ctx context.Context, addr, method string, req ...[]byte) ([]byte, error) {
 	reply, err := c.pool.Call(ctx, addr, method, req...)
+	if err == nil && (method == protocol.MethodGet || method == protocol.MethodGetAll) {
+		c.heardAt.Store(addr, time.Now())
+	}
 	return reply, protocol.FromWire(err)
 }
 

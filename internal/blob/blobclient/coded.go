@@ -95,7 +95,7 @@ func (r *codedRead) readOrRebuild(ctx context.Context, part stripe.Range) ([]byt
 		others = 0
 		ask(part.Index)
 	}
-	hedge := time.NewTicker(c.hedgeFor(part.Length))
+	read, hedge := c.beginRead(), time.NewTicker(c.hedgeFor(part.Length))
 	defer hedge.Stop()
 	for failure := blob.ErrDamaged; ; {
 		askOthers(others)
@@ -110,13 +110,12 @@ func (r *codedRead) readOrRebuild(ctx context.Context, part stripe.Range) ([]byt
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		case <-hedge.C:
-			if others == 0 {
-				c.hedges.Inc()
+			if others < len(r.addrs) && read.mayHedge() {
+				others = max(others+1, r.layout.Data)
 			}
-			others = max(others+1, r.layout.Data)
 		case a := <-answers:
 			if a.index == part.Index && a.err == nil {
-				c.hedgeAfter.firstAnswered(others > 0)
+				c.hedgeAfter.firstAnswered(others > 0 || read.wasSlow())
 				c.slowReaders.Quick(own)
 				return a.data, nil
 			}
@@ -134,7 +133,7 @@ func (r *codedRead) readOrRebuild(ctx context.Context, part stripe.Range) ([]byt
 		}
 		if have == r.layout.Data {
 			if direct {
-				c.slowReaders.Slow(own)
+				read.overtook(own)
 			}
 			c.degraded.Inc()
 			return r.layout.Rebuild(ranges, part.Index)

@@ -79,11 +79,10 @@ func (c *Client) avoids(addr string) bool { return c.slowReaders.Avoid(addr) || 
 
 // search is one lookup of a range of one object.
 type search struct {
-	client  *Client
 	view    *view
 	request protocol.Get
 	answers chan answer
-	began   time.Time
+	hedging
 
 	homes      []*node // in the order in which they are asked
 	localFirst bool    // whether the first of them is on this host
@@ -106,11 +105,11 @@ func (c *Client) find(parent context.Context, request protocol.Get) (protocol.Ge
 	ctx, cancel := context.WithCancel(parent)
 	defer cancel()
 	s := &search{
-		client: c, view: c.view.Load(), request: request, answers: make(chan answer), began: time.Now(),
+		hedging: c.beginRead(), view: c.view.Load(), request: request, answers: make(chan answer),
 		asked: map[string]bool{}, waiting: map[string]bool{},
 	}
 	s.orderHomes()
-	hedge, hedged := c.hedgeFor(request.Length), false
+	hedge := c.hedgeFor(request.Length)
 	if s.localFirst {
 		hedge = max(hedge, localHedgeAfter)
 	}
@@ -121,9 +120,8 @@ func (c *Client) find(parent context.Context, request protocol.Get) (protocol.Ge
 		case <-ctx.Done():
 			return protocol.GetReply{}, ctx.Err()
 		case <-timer.C:
-			if s.askNext(ctx) {
-				c.hedges.Inc()
-				hedged = true
+			if len(s.next()) > 0 && s.mayHedge() {
+				s.askNext(ctx)
 			} else if s.absent() || time.Since(s.began) > readTimeout {
 				return protocol.GetReply{}, s.failure()
 			}
@@ -131,7 +129,7 @@ func (c *Client) find(parent context.Context, request protocol.Get) (protocol.Ge
 		case a := <-s.answers:
 			if s.record(a) {
 				if a.addr == s.homes[0].addr {
-					c.hedgeAfter.firstAnswered(hedged)
+					c.hedgeAfter.firstAnswered(s.wasSlow())
 					c.slowReaders.Quick(a.addr)
 				}
 				return a.reply, a.err
@@ -167,25 +165,24 @@ func (s *search) orderHomes() {
 	s.homes, s.localFirst = append(slices.Concat(byDistance[:]...), suspects...), len(byDistance[topology.SameHost]) > 0
 }
 
-// askNext asks one more home or, when those are used up, everyone else. It
-// reports whether there was anyone left to ask.
-func (s *search) askNext(ctx context.Context) bool {
-	before := len(s.asked)
-	if before < len(s.homes) {
-		s.ask(ctx, s.homes[before].addr)
-		return true
+// next returns one more home to ask or, when those are used up, everyone else.
+func (s *search) next() (addrs []string) {
+	if len(s.asked) < len(s.homes) {
+		return []string{s.homes[len(s.asked)].addr}
 	}
-	if len(s.waiting) >= s.view.Majority() && before == len(s.homes) {
-		return false // the homes are only slow, and one of them should have it
+	if len(s.waiting) >= s.view.Majority() && len(s.asked) == len(s.homes) {
+		return nil // the homes are only slow, and one of them should have it
 	}
 	for _, n := range s.view.nodes {
-		s.ask(ctx, n.addr)
+		addrs = append(addrs, n.addr)
 	}
-	for _, addr := range s.referred {
+	return slices.DeleteFunc(append(addrs, s.referred...), func(addr string) bool { return s.asked[addr] })
+}
+
+func (s *search) askNext(ctx context.Context) {
+	for _, addr := range s.next() {
 		s.ask(ctx, addr)
 	}
-	s.referred = nil
-	return len(s.asked) > before
 }
 
 func (s *search) ask(ctx context.Context, addr string) {
@@ -226,7 +223,7 @@ func (s *search) record(a answer) bool {
 				break
 			}
 			if s.waiting[n.addr] {
-				s.client.slowReaders.Slow(n.addr)
+				s.overtook(n.addr)
 			}
 		}
 		return true

@@ -4,10 +4,10 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/blob/protocol"
 )
@@ -26,7 +26,7 @@ func (c *Client) GetAll(ctx context.Context, objects []blob.Sized) [][]byte {
 	}
 	calls, v := map[*node][]*call{}, c.view.Load()
 	for i, o := range objects {
-		s := search{client: c, view: v, request: protocol.Get{Name: o.Name}}
+		s := search{hedging: hedging{client: c}, view: v, request: protocol.Get{Name: o.Name}}
 		s.orderHomes()
 		if o.Size > protocol.MaxGetAllBytes || len(s.homes) == 0 {
 			continue
@@ -61,18 +61,26 @@ func (c *Client) GetAll(ctx context.Context, objects []blob.Sized) [][]byte {
 	return found
 }
 
-// getAllFrom gives up after twice the time at which a Get would be hedged.
+// getAllFrom gives up after twice the time at which a Get would be hedged. Its objects
+// are then read one by one, so that comes out of the budget for hedges.
 func (c *Client) getAllFrom(ctx context.Context, n *node, request protocol.GetAll) (protocol.GetAllReply, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	limited, cancel := context.WithTimeout(ctx, 2*(c.hedgeAfter.get()+protocol.MaxGetAllBytes*time.Second/hedgeBytesPerSecond))
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	b, err := c.call(limited, n.addr, protocol.MethodGetAll, request.Encode())
-	if err != nil {
-		if limited.Err() != nil && ctx.Err() == nil {
-			c.slowReaders.Slow(n.addr)
+	go func() {
+		read := c.beginRead()
+		for beat.Sleep(ctx, 2*c.hedgeFor(protocol.MaxGetAllBytes)) {
+			if read.mayHedge() {
+				read.blame(n.addr, true)
+				cancel()
+				return
+			}
 		}
+	}()
+	b, err := c.call(ctx, n.addr, protocol.MethodGetAll, request.Encode())
+	if err != nil {
 		return nil, err
 	}
 	reply, err := protocol.DecodeGetAllReply(b, request)

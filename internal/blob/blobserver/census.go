@@ -20,6 +20,8 @@ type census struct {
 	parts   []heldPart
 	// stock has those of them that are intact, and on members.
 	stock stripe.Stock
+	// remains has the damaged ones too, whose intact chunks may add up to the object.
+	remains stripe.Stock
 	// coded is set if the object has any fragment, and short if none of its forms is whole besides.
 	coded, short bool
 	// holds is set if this node's host has a part that the present form counts on.
@@ -82,7 +84,11 @@ func (r *round) survey(ctx context.Context, objects []string) []*census {
 func (r *round) takeStock(c *census) {
 	for _, unfit := range []bool{true, false} {
 		for _, p := range c.parts {
-			if p.node >= 0 && !p.Damaged && r.unfit[p.node].Load() == unfit {
+			if p.node < 0 || r.unfit[p.node].Load() != unfit {
+				continue
+			}
+			c.remains.Add(r.Members[p.node].Host, p.Name)
+			if !p.Damaged {
 				c.stock.Add(r.Members[p.node].Host, p.Name)
 			}
 		}
@@ -149,7 +155,7 @@ func (r *round) aim(c *census, room room) {
 	}
 	// Coding copies frees room. Any other change waits for it, even if the object can lose nothing more:
 	// that is true of nearly all once a zone is gone, and their copies would stop every write.
-	if present.Valid() && !room.claim(c, wanted, next) {
+	if present.Valid() && !room.reserve(c, wanted, next) {
 		c.cramped = true
 		return
 	}

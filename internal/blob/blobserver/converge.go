@@ -86,13 +86,15 @@ func (r *round) duties(c *census) (duties []int) {
 		return nil
 	}
 	readable := c.stock.Readable() || r.has(c, c.object)
+	inPieces := c.short && c.remains.Readable()
 	for i, want := range c.goal {
 		// Fragments that are too few to be read can still be passed on as they are.
-		if !c.lacks(want) || !r.takes(want.node) || !readable && !r.has(c, want.name) {
+		sure := readable || r.has(c, want.name)
+		if !c.lacks(want) || !r.takes(want.node) || !sure && !inPieces {
 			continue
 		}
 		supplier := r.supplier(c, want.name)
-		if c.short {
+		if c.short && sure { // a peer has not stalled if what it tries can't be done
 			r.noteOwed(supplier, c.object)
 		}
 		if supplier == r.ownNode() {

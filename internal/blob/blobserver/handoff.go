@@ -38,7 +38,7 @@ func (s *Server) handOff(ctx context.Context) {
 		}
 		var groups placement.Set
 		for g := range placement.Group(placement.Groups) {
-			if tallies[g].Damaged > 0 || tallies[g].Copies > 0 && !r.mine.Has(g) {
+			if tallies[g].NeedsRepair() || tallies[g].Copies > 0 && !r.mine.Has(g) {
 				groups.Add(g)
 			}
 		}

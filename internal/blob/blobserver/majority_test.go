@@ -59,7 +59,7 @@ func TestCopiesThatAreAllDamagedInDifferentPlacesMendEachOther(t *testing.T) {
 }
 
 // KN16.
-func TestFragmentsThatAreAllDamagedInDifferentPlacesAreRead(t *testing.T) {
+func TestFragmentsThatAreAllDamagedInDifferentPlacesAreReadAndRebuilt(t *testing.T) {
 	c := newCluster(t, 7, 3, codingPace)
 	for i := range c.members {
 		c.members[i].Zone = fmt.Sprint("zone-", i%3)
@@ -84,6 +84,17 @@ func TestFragmentsThatAreAllDamagedInDifferentPlacesAreRead(t *testing.T) {
 		c.start(n)
 	}
 	c.readAll(c.newClient(), all)
+	c.eventually("every fragment is rebuilt", func() error {
+		for _, n := range c.nodes {
+			for _, part := range n.volume.Parts(name) {
+				if _, err := n.volume.Read(part.Name, 0, blob.ToEnd); err != nil {
+					return fmt.Errorf("%s: %w", n.name, err)
+				}
+			}
+		}
+		return nil
+	})
+	c.awaitCoded(all, threeThree)
 }
 
 func TestOneCopyIsEnoughToReadAndToRebuildFrom(t *testing.T) {

@@ -25,8 +25,9 @@ func (s *Server) readBy(fromDisk func(name string, offset, length int64) (volume
 		if err != nil {
 			return reading{}, err
 		}
-		if o, ok := s.recent.get(e); ok {
-			return reading{o.Around(offset, end), int64(e.Size), func() {}}, nil
+		if r, ok := s.recent.get(e); ok {
+			r.Span = r.Around(offset, end)
+			return r, nil
 		}
 	}
 	r, err := fromDisk(name, offset, length)

@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/blob/checksum"
 	"github.com/lanternwatch/shardlog/internal/blob/volume"
+	"github.com/lanternwatch/shardlog/internal/rpc"
 )
 
 const (
@@ -35,6 +37,15 @@ type keptObject struct {
 	name  string
 	sum   checksum.Sum
 	until time.Time
+	// buffer has the data. It is reused once it has no holders, which are the cache and each reader.
+	buffer  *rpc.Buffer
+	holders atomic.Int32
+}
+
+func (k *keptObject) release() {
+	if k.holders.Add(-1) == 0 {
+		k.buffer.Release()
+	}
 }
 
 // keep copies the object, so that it holds none of its request's other bytes.
@@ -42,7 +53,9 @@ func (r *recent) keep(o volume.Object, now time.Time) {
 	if int64(len(o.Data)) > r.limit {
 		return
 	}
-	k := &keptObject{checksum.Span{Table: bytes.Clone(o.Table), Data: bytes.Clone(o.Data)}, o.Name, o.Sum(), now.Add(recentFor)}
+	k := &keptObject{name: o.Name, sum: o.Sum(), until: now.Add(recentFor), buffer: rpc.NewBuffer(len(o.Data))}
+	k.Table, k.Data = bytes.Clone(o.Table), append(k.buffer.Bytes[:0], o.Data...)
+	k.holders.Store(1)
 	if len(o.Data) >= volume.DirectBytes {
 		k.until = now.Add(largeFor)
 	}
@@ -68,6 +81,7 @@ func (r *recent) forget(k *keptObject) {
 	if r.objects[k.name] == k {
 		delete(r.objects, k.name)
 	}
+	k.release()
 }
 
 func (r *recent) noteMerging(name string, now time.Time) {
@@ -91,11 +105,12 @@ func (r *recent) trim(now time.Time) {
 }
 
 // get returns the bytes of a copy that the volume has, if they are kept.
-func (r *recent) get(e volume.Entry) (checksum.Span, bool) {
+func (r *recent) get(e volume.Entry) (reading, bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if k := r.objects[e.Name]; k != nil && k.sum == e.Sum {
-		return k.Span, true
+		k.holders.Add(1)
+		return reading{k.Span, int64(len(k.Data)), k.release}, true
 	}
-	return checksum.Span{}, false
+	return reading{}, false
 }

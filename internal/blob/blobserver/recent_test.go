@@ -63,3 +63,19 @@ func TestRecentObjectsAreBoundedAndOutliveTheirReaders(t *testing.T) {
 		t.Errorf("%d bytes stay", r.bytes)
 	}
 }
+
+func TestRecentObjectsMemoryIsReusedOnceItsLastReaderIsDone(t *testing.T) {
+	r, now := recent{limit: 1 << 20}, time.Unix(1e9, 0)
+	o := volume.Object{Name: "a", Span: checksum.Seal("a", blobtest.Content("a", 100_000))}
+	r.keep(o, now)
+	kept := r.objects["a"]
+	held, _ := r.get(volume.Entry{Name: "a", Sum: o.Sum()})
+	r.trim(now.Add(recentFor + 1))
+	if holders := kept.holders.Load(); holders != 1 {
+		t.Fatalf("it has %d holders while it is read", holders)
+	}
+	held.release()
+	if holders := kept.holders.Load(); holders != 0 {
+		t.Errorf("it still has %d holders", holders)
+	}
+}

@@ -50,12 +50,12 @@ func (s *Server) recheck(ctx context.Context) {
 func (s *Server) rereadDamaged(ctx context.Context, limit byteRate) {
 	var groups placement.Set
 	for g, tally := range s.volume.Tallies() {
-		if tally.Damaged > 0 {
+		if tally.NeedsRepair() {
 			groups.Add(placement.Group(g))
 		}
 	}
 	for at, tally := range s.volume.FragmentTallies() {
-		if tally.Damaged > 0 {
+		if tally.NeedsRepair() {
 			groups.Add(at.Group)
 		}
 	}

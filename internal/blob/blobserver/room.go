@@ -29,8 +29,8 @@ func (r *round) newRoom(ctx context.Context) room {
 	})
 }
 
-// claim reports whether every missing part of a goal has room, and if so sets that aside.
-func (room room) claim(c *census, form stripe.Layout, goal []placed) bool {
+// reserve reports whether every missing part of a goal has room, and if so sets that aside.
+func (room room) reserve(c *census, form stripe.Layout, goal []placed) bool {
 	size := int64(form.Size)
 	if form.Valid() {
 		size = form.FragmentBytes()
@@ -70,7 +70,7 @@ func (r *round) ration(c *census, room room, spare int) {
 	for i, want := range c.goal {
 		switch {
 		case !c.lacks(want) || !r.takes(want.node):
-		case room.claim(c, c.layout, c.goal[i:i+1]) || spare < 1:
+		case room.reserve(c, c.layout, c.goal[i:i+1]) || spare < 1:
 			spare++
 		case slices.ContainsFunc(c.parts, func(p heldPart) bool { return want == placed{p.Name, p.node} }): // it replaces a damaged one
 		default:

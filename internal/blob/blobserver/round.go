@@ -347,7 +347,7 @@ func (r *round) findStrays(ctx context.Context) {
 	belongs := func(at placement.GroupSlot) bool { return r.seats(r.ownNode(), at) }
 	var groups placement.Set
 	for at, tally := range r.server.volume.FragmentTallies() {
-		if tally.Damaged > 0 || !belongs(at) {
+		if tally.NeedsRepair() || !belongs(at) {
 			groups.Add(at.Group)
 		}
 	}

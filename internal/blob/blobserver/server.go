@@ -3,7 +3,7 @@
 // A node stores whatever a client sends it and serves whatever it has; clients
 // do the replicating. In the background each node compares its copies with its
 // peers', fetches what it lacks, and hands on what belongs elsewhere. Objects
-// never change, so none of this needs agreement. See docs/blob-service.md.
+// never change, so none of this needs agreement. See docs/internals/blob-service.md.
 package blobserver
 
 import (

@@ -87,6 +87,9 @@ func (s *Server) Status() Status {
 	}
 	s.countFragments(&status, r, away)
 	status.Unsafe = s.unsafe(status, stats.RegainedAt)
+	if status.Unsafe == "" && stats.Doubtful > 0 && r.member && r.Members[r.self].Draining {
+		status.Unsafe = fmt.Sprintf("%d copies that a power cut may have torn are yet to be mended, or collected as orphans", stats.Doubtful)
+	}
 	return status
 }
 
@@ -222,6 +225,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	emit(gauge, "dead_bytes", "Space of deleted copies that is not yet reclaimed.", status.DeadBytes)
 	emit(gauge, "objects_short_of_copies", "Objects of this node's groups that lack a good copy somewhere.", int64(status.ShortOfCopies))
 	emit(gauge, "damaged_copies", "Copies on this node that await repair.", int64(status.Damaged))
+	emit(gauge, "doubtful_copies", "Copies on this node that were either torn by a power cut or damaged, and await repair or collection.", int64(stats.Doubtful))
 	emit(gauge, "unreadable_files", "Files that could not be read as the node started, nor since.", int64(status.UnreadableFiles))
 	emit(gauge, "misplaced_copies", "Copies on this node that are to move elsewhere.", int64(status.Misplaced))
 	emit(gauge, "unreachable_peers", "Peers that did not answer when last called.", int64(len(status.Unreachable)))
@@ -231,6 +235,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	emit(counter, "disk_errors_total", "Failed disk operations.", stats.DiskErrors)
 	emit(counter, "damage_found_total", "Damaged copies found.", c.server.volume.DamageFound())
 	emit(counter, "damaged_fragments_total", "Those of them that were fragments.", stats.DamagedFragments)
+	emit(counter, "doubtful_found_total", "Doubtful copies found at the start. They are not counted as damage.", stats.DoubtfulFound)
 	emit(counter, "moved_bytes_total", "Bytes copied between segments to reclaim space.", stats.MovedBytes)
 	emit(counter, "erased_bytes_total", "Deleted bytes overwritten in place.", stats.ErasedBytes)
 }

@@ -23,6 +23,8 @@ type location struct {
 	group   placement.Group
 	large   bool
 	damaged bool
+	// doubtful is set for a damaged copy that may be a torn write: see doubtful.go.
+	doubtful bool
 }
 
 func (at location) entry(name string) Entry {
@@ -104,12 +106,14 @@ func (v *Volume) count(name string, at location, sign int) {
 	if f, ok := stripe.Parse(name); ok {
 		v.countFragment(f, at, sign)
 	} else {
-		v.tallies[at.group].count(xxh3.HashStringSeed(name, uint64(at.sum)+1), at.damaged, sign)
+		v.tallies[at.group].count(xxh3.HashStringSeed(name, uint64(at.sum)+1), at, sign)
 		v.talliesCopy.Store(nil)
 	}
 	v.stats.Copies += sign
 	v.stats.Bytes += int64(sign) * int64(at.size)
-	if at.damaged {
+	if at.doubtful {
+		v.stats.Doubtful += sign
+	} else if at.damaged {
 		v.stats.Damaged += sign
 	}
 	if seg := v.segments[at.file]; seg != nil {
@@ -117,9 +121,13 @@ func (v *Volume) count(name string, at location, sign int) {
 	}
 }
 
-func (t *Tally) count(hash uint64, damaged bool, sign int) {
+func (t *Tally) count(hash uint64, at location, sign int) {
+	if at.doubtful {
+		t.Doubtful += int32(sign)
+		return
+	}
 	t.Copies += int32(sign)
-	if damaged {
+	if at.damaged {
 		t.Damaged += int32(sign)
 	} else {
 		t.Digest ^= hash

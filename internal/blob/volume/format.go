@@ -95,12 +95,14 @@ func parseHeader(b []byte, file fileID, offset uint32) (record, bool) {
 	return rec, ok
 }
 
-// parseRecord verifies a whole record, which must fill b.
-func parseRecord(b []byte, name string, at location) (checksum.Span, bool) {
+// hasHeader reports whether b begins with the intact header of that record.
+func hasHeader(b []byte, name string, at location) bool {
 	rec, ok := parseHeader(b, at.file, at.offset)
-	if !ok || rec.name != name || rec.at.size != at.size {
-		return checksum.Span{}, false
-	}
+	return ok && rec.name == name && rec.at.size == at.size
+}
+
+// parseBody verifies the table and the data of a whole record, which must fill b.
+func parseBody(b []byte, name string, at location) (checksum.Span, bool) {
 	body, split := b[headerBytes+len(name):], checksum.TableBytes(int64(at.size))
 	object := checksum.Span{Table: body[:split], Data: body[split:]}
 	return object, object.Intact(name) && object.Sum() == at.sum

@@ -14,7 +14,7 @@ package volume
 //     the put. If it is damaged or lost: A late upload may wait for the search of the whole store.
 //   - `BALLAST`: Up to 2 MiB of zeros, given up when the disk has no byte free. If it is lost: It is made again.
 //   - `ID.obj`: One record, for an object of 1 MiB or more. If it is damaged or lost: That copy is repaired.
-//   - `MANIFEST`: From 1,000 `.obj` files on, an entry for each: `ID 8 | size | sum | name length | name | CRC of
+//   - `MANIFEST`: An entry for each `.obj` file: `ID 8 | size | sum | name length | name | CRC of
 //     these`; never fsynced. If it is damaged or lost: The headers of the files that it lacks are read at start.
 //     Entries for files that are gone are ignored.
 //   - `SCRUB`: The name at which the scrub goes on, up to a newline if there is one; never fsynced. If it is damaged
@@ -39,6 +39,7 @@ package volume
 //
 //   - The header CRC covers `size` to `name`, and starts from the seed plus the record's offset. So data that looks
 //     like a record never passes for one.
+//     Where a record should begin, a start also uses that CRC to correct one damaged byte.
 //   - The table has a 4-byte CRC for each 8 KiB of data. Each starts from the low half of the name's XXH3 plus the
 //     chunk's offset in the object. The client makes it, and the reader checks it.
 //   - `sum` is the low half of the table's XXH3, seeded with `size`. Nodes compare copies by it.
@@ -47,7 +48,8 @@ package volume
 //
 // `size | sum | name length | name` for each record in order, then a CRC of all that, from the seed. An entry with no
 // name stands for `size` zeros. In whatever part of the segment it does not cover, the node
-// searches for record headers, keeps the records whose data verifies, and fsyncs the file.
+// searches for record headers, keeps the records of which any chunk verifies, and fsyncs the file. One that does not
+// verify whole is doubtful, and is only ever moved to a segment that has no table. Earlier builds drop and erase it.
 //
 // # Dead records
 //
@@ -64,6 +66,6 @@ package volume
 //     served.
 //   - After a failed write or fsync, the segment is cut back to its last good fsync and never appended to again.
 //   - A moved record is durable in its new segment before the old one is removed or becomes a hole. If a crash leaves
-//     both, an intact one is kept. While the disk fails to read either, the second segment counts as unreadable, and
-//     is tried again.
+//     both, an intact one is kept, or else one that is first given the other's intact chunks. While the disk fails to
+//     read either, the second segment counts as unreadable, and is tried again.
 //   - A segment is removed before its `.toc` and `.del`. One of those without a segment is removed at start.

@@ -28,9 +28,9 @@ func (v *Volume) FragmentTallies() map[placement.GroupSlot]Tally {
 func (v *Volume) countFragment(f stripe.Fragment, at location, sign int) {
 	key := placement.SlotOf(f)
 	tally := v.fragmentTallies[key]
-	tally.count(xxh3.HashStringSeed(f.Object, uint64(f.Sum)+1), at.damaged, sign)
+	tally.count(xxh3.HashStringSeed(f.Object, uint64(f.Sum)+1), at, sign)
 	lazymap.Put(&v.fragmentTallies, key, tally)
-	if tally.Copies == 0 {
+	if tally.Copies+tally.Doubtful == 0 {
 		delete(v.fragmentTallies, key)
 	}
 }

@@ -24,7 +24,7 @@ func TestTreeAgainstMap(t *testing.T) {
 		var old location
 		var had bool
 		if growing := step/10_000%2 == 0; (rng.IntN(10) > 0) == growing {
-			model[name] = location{file: fileID(rng.Uint64()), offset: rng.Uint32(), size: 5, sum: 6, group: 7, large: n%2 == 0, damaged: n%3 == 0}
+			model[name] = location{file: fileID(rng.Uint64()), offset: rng.Uint32(), size: 5, sum: 6, group: 7, large: n%2 == 0, damaged: n%3 == 0, doubtful: n%5 == 0}
 			old, had = x.set(name, model[name])
 		} else {
 			delete(model, name)

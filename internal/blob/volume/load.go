@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lanternwatch/shardlog/internal/blob"
+	"github.com/lanternwatch/shardlog/internal/disk"
 )
 
 const loadWorkers = 8
@@ -35,6 +36,7 @@ func (v *Volume) load() error {
 	}
 	v.loadTombstones(names)
 	v.loadManifest(unread)
+	v.manifest.absent = !slices.Contains(names, manifestName)
 	if slices.Contains(names, ballastName) {
 		v.ballastBytes = 1 // keepBallast sees to its size
 	}
@@ -44,6 +46,8 @@ func (v *Volume) load() error {
 		id, suffix, ok := parseFileName(name)
 		sidecar := suffix == tableSuffix || suffix == marksSuffix
 		switch {
+		case name == manifestDraftName:
+			workers.Go(func() error { return dir.Remove(name) })
 		case !ok:
 		case suffix == segmentSuffix:
 			workers.Go(func() error { return v.loadFile(name) })
@@ -150,7 +154,7 @@ func (v *Volume) loadLarge(id fileID) error {
 	if err != nil && err != io.EOF {
 		return err
 	}
-	rec, ok := parseHeader(front[:n], id, 0)
+	rec, ok := correctHeader(front[:n], id, 0) // the scrub finds any damage
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if !ok {
@@ -182,8 +186,8 @@ func (v *Volume) loadSegment(id fileID) error {
 	}
 	records, sealedSize, ok := parseTable(table, id)
 	if ok && seg.size < sealedSize {
-		// The segment has been shortened. A scan would pass over its damaged records, whose intact chunks may be needed.
-		records, seg.unaccounted = slices.DeleteFunc(records, func(rec record) bool { return rec.end() > seg.size }), true
+		// The segment has been shortened. A record that the cut passes through may still have intact chunks.
+		records, seg.unaccounted = slices.DeleteFunc(records, func(rec record) bool { return int64(rec.at.offset) >= seg.size }), true
 	} else if !ok || seg.size > sealedSize {
 		// After a kill, the tail may be in the page cache and nowhere else.
 		content := make([]byte, seg.size)
@@ -234,8 +238,11 @@ func (v *Volume) loadSegment(id fileID) error {
 func (v *Volume) adopt(rec record) {
 	if spare, _ := v.isSpare(rec); spare {
 		v.markDead(rec.name, rec.at)
-	} else {
-		v.bind(rec.name, rec.at)
+		return
+	}
+	v.bind(rec.name, rec.at)
+	if rec.at.doubtful {
+		v.counters.doubtfulFound.Add(1)
 	}
 }
 
@@ -251,15 +258,18 @@ func (v *Volume) isSpare(rec record) (bool, error) {
 	}
 	// This is I/O under the lock, but it is rare, and mostly before any call is served.
 	first := v.check(rec.name, other)
-	if !wasUnseen(first) {
-		return first == nil, nil
+	if first == nil {
+		return true, nil
 	}
-	// The second may be a hole already, so a read of the first that merely fails proves nothing.
-	second := v.check(rec.name, rec.at)
-	if wasUnseen(second) {
-		return false, second
+	switch second := v.check(rec.name, rec.at); {
+	case wasUnseen(first) && wasUnseen(second):
+		return false, second // either may be a hole already, so a read that merely fails proves nothing
+	case second == nil, wasUnseen(second):
+		return false, nil
+	case wasUnseen(first):
+		return true, nil
 	}
-	return second != nil, nil
+	return v.unite(record{rec.name, other}, rec)
 }
 
 // wasUnseen reports whether a read failed without showing anything about the record.
@@ -267,8 +277,9 @@ func wasUnseen(err error) bool { return errors.Is(err, ErrDiskFailed) || outOfRe
 
 // check reads a whole record.
 func (v *Volume) check(name string, at location) error {
-	r, err := v.readAt(name, at, 0, int64(at.size), false)
+	r, err := v.readAt(name, at, 0, int64(at.size), true)
 	if err == nil {
+		err = r.flaw()
 		r.Release()
 	}
 	return err
@@ -302,23 +313,43 @@ func (v *Volume) readSidecar(name string) ([]byte, error) {
 	return b[:n], err
 }
 
-// scan finds the intact records from an offset on, which no table of contents lists.
+// scan finds the records from an offset on, which no table of contents lists, and of which anything is intact.
 func scan(content []byte, id fileID, offset int) (records []record) {
 	for {
-		skip := bytes.Index(content[offset:], []byte(recordMagic))
-		if skip < 0 {
+		rec, ok := nextRecord(content, id, offset)
+		if !ok {
 			return records
 		}
-		offset += skip
-		rec, ok := parseHeader(content[offset:], id, uint32(offset))
-		end := offset + int(recordBytes(rec.name, rec.at.size))
-		if !ok || end > len(content) {
-			offset++
-			continue
+		offset = min(int(rec.end()), len(content))
+		b, cut := content[rec.at.offset:offset], int(rec.end())-offset
+		if cut > 0 {
+			b = slices.Concat(b, make([]byte, cut))
 		}
-		if _, intact := parseRecord(content[offset:end], rec.name, rec.at); intact {
+		object, intact := parseBody(b, rec.name, rec.at)
+		if !intact || cut > 0 || !hasHeader(b, rec.name, rec.at) {
+			rec.at.damaged, rec.at.doubtful = true, true
+		}
+		if intact && cut == 0 || chunksOf(rec.name, object).intact() > 0 {
 			records = append(records, rec)
 		}
-		offset = end
 	}
+}
+
+// nextRecord returns the first record from an offset at which one may begin. That is there, or past the zeros
+// that fill its page. Otherwise it searches for a header that is intact.
+func nextRecord(content []byte, id fileID, offset int) (record, bool) {
+	at, pageEnd := offset, min(offset+-offset&(disk.PageBytes-1), len(content))
+	if bytes.Equal(content[offset:pageEnd], zeroPage[:pageEnd-offset]) {
+		at = pageEnd
+	}
+	rec, ok := correctHeader(content[at:], id, uint32(at))
+	for ; !ok || rec.at.size > blob.MaxObjectBytes; offset++ {
+		skip := bytes.Index(content[offset:], []byte(recordMagic))
+		if skip < 0 {
+			return record{}, false
+		}
+		offset += skip
+		rec, ok = parseHeader(content[offset:], id, uint32(offset))
+	}
+	return rec, true
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // The manifest describes large objects' files, so that Open need not read a header from
-// each of millions. It is only a cache, and is never fsynced. An entry can't be out of
+// each of millions, and knows a file whose header is damaged. It is never fsynced. An entry can't be out of
 // date, because a file never changes and its id is never used again. The folder's listing
 // says which files exist, and Open reads the header of any that the manifest lacks.
 const (
@@ -24,6 +24,8 @@ type manifest struct {
 	// bytes is where the intact entries end, and entries counts them, those of removed files too.
 	bytes   int64
 	entries int
+	// absent is set if there is surely no file. One that a power cut has emptied has no entries either.
+	absent bool
 }
 
 func appendManifestEntry(b []byte, name string, at location) []byte {
@@ -74,9 +76,15 @@ func (v *Volume) updateManifest() error {
 	v.mu.Unlock()
 	entries := v.manifest.entries + len(added)
 	switch {
-	case live < v.cfg.ManifestFrom && v.manifest.entries == 0:
+	case live == 0 && v.manifest.absent:
 		return nil
-	case v.manifest.entries == 0 || entries < live || entries > 2*live+v.cfg.ManifestFrom:
+	case live == 0:
+		v.filesMu.Lock()
+		defer v.filesMu.Unlock()
+		err := v.remove(manifestName)
+		v.manifest = manifest{absent: err == nil}
+		return err
+	case v.manifest.entries == 0 || entries < live || entries > 2*live+v.cfg.ManifestSlack:
 		return v.rewriteManifest()
 	case len(added) == 0:
 		return nil

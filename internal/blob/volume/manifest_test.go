@@ -28,7 +28,7 @@ func reopen(t *testing.T, dir *disk.Fake) (f *fixture, headersRead int) {
 	})
 	f = open(t, dir)
 	dir.SetHook(nil)
-	f.cfg.ManifestFrom = 4
+	f.cfg.ManifestSlack = 4
 	return f, len(reads)
 }
 
@@ -71,6 +71,23 @@ func TestManifestSparesOpenItsReadsAndNeverMisleadsIt(t *testing.T) {
 	f.upkeepAfter(time.Second)
 	if f.manifest.entries != 3 {
 		t.Errorf("the manifest has %d entries for 3 objects", f.manifest.entries)
+	}
+}
+
+func TestAnEmptiedVolumeKeepsNoManifest(t *testing.T) {
+	for _, torn := range []bool{false, true} {
+		f := open(t, newDisk(1))
+		names := f.fill(1, testLargeBytes)
+		f.upkeepAfter(time.Second)
+		if torn {
+			f.dir.FlipBit(manifestName, 0)
+		}
+		f = open(t, f.dir.Clone())
+		f.Delete(names)
+		f.upkeepAfter(time.Second)
+		if files, _ := f.dir.List(); len(files) > 0 {
+			t.Errorf("torn: %v; it has %v", torn, files)
+		}
 	}
 }
 

@@ -143,5 +143,5 @@ func (v *Volume) holds(w *write) (bool, error) {
 	if !bytes.Equal(old.Data, w.object.Data) {
 		return false, blob.ErrConflict
 	}
-	return true, nil
+	return old.flaw() == nil, nil
 }

@@ -20,6 +20,16 @@ type Reading struct {
 	// Size is that of the whole object.
 	Size   int64
 	buffer *rpc.Buffer
+	// badHeader is set if a whole record was read, of which only the header is damaged.
+	badHeader bool
+}
+
+// flaw returns why a copy that could be read should still be replaced, if it should.
+func (r Reading) flaw() error {
+	if r.badHeader {
+		return errChecksum
+	}
+	return nil
 }
 
 // Release gives the memory back.
@@ -122,7 +132,8 @@ func readRange(f disk.File, name string, at location, offset, end int64, once bo
 			_, err = f.ReadAt(record, int64(at.offset))
 		}
 		if err == nil {
-			r.Span, intact = parseRecord(record, name, at)
+			r.Span, intact = parseBody(record, name, at)
+			r.badHeader = !hasHeader(record, name, at)
 		}
 	} else {
 		table, split := int64(extentOf(name, at).offset), checksum.TableBytes(to-from)
@@ -180,12 +191,8 @@ func (v *Volume) Verify(name string) {
 	if !ok {
 		return
 	}
-	r, err := v.readAt(name, at, 0, int64(at.size), true)
-	if err == nil {
-		r.Release()
-		if at.damaged {
-			v.clearFlag(name, at)
-		}
+	if err := v.check(name, at); err == nil && at.damaged {
+		v.clearFlag(name, at)
 	} else if errors.Is(err, blob.ErrDamaged) {
 		v.flagDamaged(name, at, err)
 	}
@@ -208,7 +215,7 @@ func (v *Volume) clearFlag(name string, at location) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if current, ok := v.index.get(name); ok && current.samePlace(at) {
-		current.damaged, v.stats.RegainedAt = false, v.cfg.Now()
+		current.damaged, current.doubtful, v.stats.RegainedAt = false, false, v.cfg.Now()
 		v.bind(name, current)
 	}
 }

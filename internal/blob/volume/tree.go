@@ -119,7 +119,7 @@ func (l leaf) location(at int) location {
 	return location{
 		file: fileID(le.Uint64(b)), offset: le.Uint32(b[8:]), size: le.Uint32(b[12:]),
 		sum: checksum.Sum(le.Uint32(b[16:])), group: placement.Group(le.Uint16(b[20:])),
-		large: b[22]&1 != 0, damaged: b[22]&2 != 0,
+		large: b[22]&1 != 0, damaged: b[22]&2 != 0, doubtful: b[22]&4 != 0,
 	}
 }
 
@@ -136,6 +136,9 @@ func (l leaf) setLocation(at int, loc location) {
 	}
 	if loc.damaged {
 		b[22] |= 2
+	}
+	if loc.doubtful {
+		b[22] |= 4
 	}
 }
 

@@ -178,7 +178,7 @@ func prefixOf(records []record, size int64) (count int, bytes int64) {
 }
 
 func (v *Volume) moveBatch(records []record) error {
-	var b batch
+	var certain, doubtful batch
 	for _, rec := range records {
 		r, err := v.readAt(rec.name, rec.at, 0, int64(rec.at.size), true)
 		damaged := errors.Is(err, blob.ErrDamaged)
@@ -195,20 +195,32 @@ func (v *Volume) moveBatch(records []record) error {
 		if err != nil {
 			return err
 		}
-		b.add(&write{name: rec.name, object: r.Span, sum: rec.at.sum, moving: &rec.at, damaged: damaged})
+		w := &write{name: rec.name, object: r.Span, sum: rec.at.sum, moving: &rec.at, damaged: damaged, doubtful: damaged && rec.at.doubtful}
+		if w.doubtful {
+			doubtful.add(w)
+		} else {
+			certain.add(w)
+		}
 	}
+	if err := v.old.commitMoves(&certain); err != nil {
+		return err
+	}
+	return v.doubtful.commitMoves(&doubtful)
+}
+
+func (a *appender) commitMoves(b *batch) error {
 	if len(b.writes) == 0 {
 		return nil
 	}
-	v.old.mu.Lock()
-	defer v.old.mu.Unlock()
-	if err := v.old.commit(&b); err != nil {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if err := a.commit(b); err != nil {
 		return err
 	}
-	if v.old.segment != nil && slices.ContainsFunc(b.writes, func(w *write) bool { return w.damaged }) {
-		v.old.closeSegment() // without a table of contents, a restart would take the record for a torn write
+	if a.segment != nil && slices.ContainsFunc(b.writes, func(w *write) bool { return w.damaged }) {
+		a.closeSegment() // which lists the old appender's record at once, so that a restart does not doubt it
 	}
-	v.counters.movedBytes.Add(b.bytes)
+	a.volume.counters.movedBytes.Add(b.bytes)
 	return nil
 }
 

@@ -32,8 +32,8 @@ type Config struct {
 	SegmentBytes int64
 	// LargeBytes is the size from which an object gets a file. The default is 1 MiB.
 	LargeBytes int
-	// ManifestFrom is how many large objects make it worth keeping a manifest. The default is 1,000.
-	ManifestFrom int
+	// ManifestSlack is how many more removed objects than live ones the manifest may describe. The default is 1,000.
+	ManifestSlack int
 	// EraseAfter is how long deleted bytes may stay in a segment. The default is 5m.
 	EraseAfter time.Duration
 	// Now decides only when upkeep is due, and dates Stats.RegainedAt.
@@ -53,11 +53,16 @@ type Tally struct {
 	// Digest is equal on two volumes that have the same undamaged copies.
 	Digest          uint64
 	Copies, Damaged int32
+	// Doubtful counts the copies that may be torn writes. They are in none of the above, but their entries say that they are damaged.
+	Doubtful int32
 }
 
-// Stats are a volume's totals. A fragment counts as a copy.
+// NeedsRepair reports whether any of the copies is damaged or doubtful.
+func (t Tally) NeedsRepair() bool { return t.Damaged+t.Doubtful > 0 }
+
+// Stats are a volume's totals. A fragment counts as a copy. So does a doubtful copy, but not as damaged.
 type Stats struct {
-	Copies, Damaged int
+	Copies, Damaged, Doubtful int
 	// Unreadable counts the files that Volume.Unreadable names.
 	Unreadable int
 	// RegainedAt is when a damaged copy or an unreadable file last read well again.
@@ -69,7 +74,7 @@ type Stats struct {
 	// WriteFailed is set if the last write failed, for that reason or any other.
 	WriteFailed bool
 	// The rest count from the start of the process.
-	Syncs, DiskErrors, MovedBytes, ErasedBytes, DamagedFragments int64
+	Syncs, DiskErrors, MovedBytes, ErasedBytes, DamagedFragments, DoubtfulFound int64
 }
 
 // Volume is safe for concurrent use. Locks are taken in the order loadMu, upkeepMu,
@@ -78,6 +83,7 @@ type Volume struct {
 	cfg          Config
 	logger       *slog.Logger
 	young, old   *appender
+	doubtful     *appender     // takes the doubtful copies that are moved
 	slices       chan struct{} // a semaphore of maxSlices
 	sliceGrowth  atomic.Int64  // bytes above the least
 	full         atomic.Bool   // the last write was refused for lack of room
@@ -86,7 +92,7 @@ type Volume struct {
 	lastFull     atomic.Pointer[time.Time] // when CheckCapacity last failed
 	lastRefused  atomic.Pointer[time.Time] // when a write last found no room
 	segmentBytes atomic.Int64              // Config.SegmentBytes, or less on a small disk
-	counters     struct{ syncs, diskErrors, damageFound, damagedFragments, movedBytes, erasedBytes atomic.Int64 }
+	counters     struct{ syncs, diskErrors, damageFound, damagedFragments, doubtfulFound, movedBytes, erasedBytes atomic.Int64 }
 
 	loadMu   sync.Mutex // held to read or remove the unreadable files
 	claimMu  sync.Mutex // held while a large object claims its room
@@ -126,7 +132,7 @@ type Volume struct {
 func Open(cfg Config, logger *slog.Logger) (*Volume, error) {
 	cfg.SegmentBytes = cmp.Or(cfg.SegmentBytes, 32<<20)
 	cfg.LargeBytes = cmp.Or(cfg.LargeBytes, 1<<20)
-	cfg.ManifestFrom = cmp.Or(cfg.ManifestFrom, 1000)
+	cfg.ManifestSlack = cmp.Or(cfg.ManifestSlack, 1000)
 	cfg.EraseAfter = cmp.Or(cfg.EraseAfter, 5*time.Minute)
 	if cfg.Now == nil {
 		cfg.Now = time.Now
@@ -137,7 +143,7 @@ func Open(cfg Config, logger *slog.Logger) (*Volume, error) {
 		slices: make(chan struct{}, maxSlices), unreadable: map[string]struct{}{},
 	}
 	v.segmentBytes.Store(cfg.SegmentBytes)
-	v.young, v.old = &appender{volume: v}, &appender{volume: v}
+	v.young, v.old, v.doubtful = &appender{volume: v}, &appender{volume: v}, &appender{volume: v}
 	if err := v.load(); err != nil {
 		return nil, fmt.Errorf("open blob volume: %w", err)
 	}
@@ -148,6 +154,7 @@ func Open(cfg Config, logger *slog.Logger) (*Volume, error) {
 func (v *Volume) Close() error {
 	v.young.seal(nil)
 	v.old.seal(nil)
+	v.doubtful.seal(nil)
 	v.spilled.close()
 	return v.syncMarks()
 }
@@ -228,7 +235,7 @@ func (v *Volume) Stats() Stats {
 	c := &v.counters
 	s.Full, s.Syncs, s.DiskErrors = v.full.Load(), c.syncs.Load(), c.diskErrors.Load()
 	s.WriteFailed, s.DamagedFragments = v.writeFailed.Load(), c.damagedFragments.Load()
-	s.MovedBytes, s.ErasedBytes = c.movedBytes.Load(), c.erasedBytes.Load()
+	s.MovedBytes, s.ErasedBytes, s.DoubtfulFound = c.movedBytes.Load(), c.erasedBytes.Load(), c.doubtfulFound.Load()
 	return s
 }
 

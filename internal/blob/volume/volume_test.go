@@ -18,7 +18,6 @@ import (
 	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
 	"github.com/lanternwatch/shardlog/internal/blob/checksum"
 	"github.com/lanternwatch/shardlog/internal/disk"
-	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 const (
@@ -434,17 +433,15 @@ func TestADamagedCopyInAnOpenSegmentOutlivesAKill(t *testing.T) {
 
 // OPN1. The copy was acknowledged, and the disk still has its second chunk.
 func TestADamagedCopyThatIsNotListedYetOutlivesAKill(t *testing.T) {
-	isolate.ExpectFailure(t, "OPN1", isolate.Limits{}, func(t *testing.T) {
-		f := open(t, newDisk(1))
-		name := f.fill(1, checksum.ChunkBytes+1000)[0]
-		at, _, _ := f.locate(name)
-		f.dir.FlipBit(at.fileName(), 8*1000)
-		want := contentOf(name)[checksum.ChunkBytes:]
-		if r, err := f.Read(name, checksum.ChunkBytes, blob.ToEnd); err != nil || !bytes.Equal(r.Data, want) {
-			t.Fatalf("before the kill, the intact chunk is not read: %v", err)
-		}
-		if r, err := open(t, f.dir.Clone()).Read(name, checksum.ChunkBytes, blob.ToEnd); err != nil || !bytes.Equal(r.Data, want) {
-			t.Errorf("after the kill, the intact chunk is gone: %v", err)
-		}
-	})
+	f := open(t, newDisk(1))
+	name := f.fill(1, checksum.ChunkBytes+1000)[0]
+	at, _, _ := f.locate(name)
+	f.dir.FlipBit(at.fileName(), 8*1000)
+	want := contentOf(name)[checksum.ChunkBytes:]
+	if r, err := f.Read(name, checksum.ChunkBytes, blob.ToEnd); err != nil || !bytes.Equal(r.Data, want) {
+		t.Fatalf("before the kill, the intact chunk is not read: %v", err)
+	}
+	if r, err := open(t, f.dir.Clone()).Read(name, checksum.ChunkBytes, blob.ToEnd); err != nil || !bytes.Equal(r.Data, want) {
+		t.Errorf("after the kill, the intact chunk is gone: %v", err)
+	}
 }

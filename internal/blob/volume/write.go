@@ -39,14 +39,14 @@ type write struct {
 	// startsPage is set for the first of a caller's writes, if they are many.
 	startsPage bool
 	moving     *location // where it is now, if it is being moved
-	// damaged is set for a moved copy that failed its checks.
-	damaged bool
+	// damaged is set for a moved copy that failed its checks, and doubtful if it was so before.
+	damaged, doubtful bool
 }
 
 func (w *write) placedAt(file fileID, offset int64) location {
 	return location{
 		file: file, offset: uint32(offset), size: uint32(len(w.object.Data)),
-		sum: w.sum, group: placement.GroupOf(w.name), damaged: w.damaged,
+		sum: w.sum, group: placement.GroupOf(w.name), damaged: w.damaged, doubtful: w.doubtful,
 	}
 }
 
@@ -263,7 +263,7 @@ func (v *Volume) sealIfOpen(id fileID) {
 	}
 }
 
-// listIfDue keeps a start from taking an open segment's damaged records for torn writes, and dropping their intact chunks.
+// listIfDue lets a start tell an open segment's damaged records from torn writes, and know those whose headers are damaged.
 func (a *appender) listIfDue(now time.Time) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -276,6 +276,9 @@ func (a *appender) listIfDue(now time.Time) {
 // writeContents neither syncs the table of contents nor minds if it can't be
 // written: without it, Open reads the segment instead.
 func (a *appender) writeContents() {
+	if a == a.volume.doubtful {
+		return // a table would vouch for its records
+	}
 	if f, err := a.volume.cfg.Dir.Create(a.segment.id.name(tableSuffix)); err == nil {
 		f.WriteAt(sealTable(a.segment.id, a.contents), 0)
 		f.Close()

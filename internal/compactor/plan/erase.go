@@ -19,7 +19,7 @@ const (
 	maxErasures = 64
 	// afterRewrite is the part of erase_within that the later steps need, whatever its length:
 	// checkpoints, collection, and the blob service's erasure of the block and of the
-	// checkpoints with the delete's text. docs/upkeep.md adds them up.
+	// checkpoints with the delete's text. docs/internals/upkeep.md adds them up.
 	afterRewrite = 9 * time.Minute
 	// Conditions of more than heavyTextBytes are weighed against the cost of a pass,
 	// since each checkpoint, at checkpointPeriod, writes them again.

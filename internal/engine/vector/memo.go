@@ -345,7 +345,7 @@ func classifyBy[T block.Uint](m *Memo, table []uint32, signatures []T, rows Sele
 ) {
 	var fresh Selection
 	if m.busy {
-		fresh = claim(table, signatures, rows, buffer)
+		fresh = awaitNew(table, signatures, rows, buffer)
 	} else {
 		if m.converged && rows.solid() && Gather(classOf[:], table, signatures[:len(rows)], 1) {
 			return
@@ -368,10 +368,10 @@ func classifyBy[T block.Uint](m *Memo, table []uint32, signatures []T, rows Sele
 	}
 }
 
-// claim returns the first row with each new signature, and marks it as awaited.
+// awaitNew returns the first row with each new signature, and marks it as awaited.
 //
 //go:noinline
-func claim[T block.Uint](table []uint32, signatures []T, rows Selection, fresh *[ChunkRows]uint16) Selection {
+func awaitNew[T block.Uint](table []uint32, signatures []T, rows Selection, fresh *[ChunkRows]uint16) Selection {
 	var n uint32
 	for _, r := range rows {
 		entry := &table[signatures[r]]
@@ -383,7 +383,7 @@ func claim[T block.Uint](table []uint32, signatures []T, rows Selection, fresh *
 	return fresh[:n]
 }
 
-// lookUp is claim that also sets the classes that are known.
+// lookUp is awaitNew that also sets the classes that are known.
 //
 //go:noinline
 func lookUp[T block.Uint](table []uint32, signatures []T, rows Selection, classOf *PerRow, fresh *[ChunkRows]uint16) Selection {

@@ -1,4 +1,4 @@
-// Package lokipush decodes the requests of Loki's push API into events. docs/shippers.md says what fields they get. It does no I/O.
+// Package lokipush decodes the requests of Loki's push API into events. docs/reference/shippers.md says what fields they get. It does no I/O.
 package lokipush
 
 import (

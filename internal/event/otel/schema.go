@@ -1,4 +1,4 @@
-// Package otel decodes OpenTelemetry's logs and spans into events, and its metrics into samples. docs/otlp.md says what fields they get. It does no I/O.
+// Package otel decodes OpenTelemetry's logs and spans into events, and its metrics into samples. docs/reference/otlp.md says what fields they get. It does no I/O.
 package otel
 
 import (

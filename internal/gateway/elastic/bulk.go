@@ -1,5 +1,5 @@
 // Package elastic takes events from shippers that speak Elasticsearch's bulk API.
-// docs/shippers.md is its contract.
+// docs/reference/shippers.md is its contract.
 package elastic
 
 import (

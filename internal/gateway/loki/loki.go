@@ -1,4 +1,4 @@
-// Package loki takes events from shippers that speak Loki's push API. docs/shippers.md is its contract.
+// Package loki takes events from shippers that speak Loki's push API. docs/reference/shippers.md is its contract.
 package loki
 
 import (

@@ -1,5 +1,5 @@
 // Package otlp turns OpenTelemetry's logs, traces and metrics, over HTTP or gRPC, into
-// batches of events. docs/otlp.md is its contract.
+// batches of events. docs/reference/otlp.md is its contract.
 package otlp
 
 import (

@@ -1,5 +1,5 @@
 // Package pgwire answers PostgreSQL clients from a query node. The user is a
-// tenant and the password is a token. docs/postgres.md is its contract.
+// tenant and the password is a token. docs/reference/postgres.md is its contract.
 package pgwire
 
 import (

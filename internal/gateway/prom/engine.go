@@ -1,5 +1,5 @@
 // Package prom speaks Prometheus's protocols: remote write, and the HTTP API for queries. PromQL runs on Prometheus's
-// own engine, over the store's samples. docs/metrics.md is its contract.
+// own engine, over the store's samples. docs/reference/metrics.md is its contract.
 package prom
 
 import (

@@ -37,7 +37,7 @@ func (c *Ceiling) RequestBytes() int { return int(c.requestBytes) }
 // Take charges memory that is in no budget, for a tenant that holds so much of its kind
 // already, and reports whether there was room. A nil ceiling always has room.
 func (c *Ceiling) Take(bytes, held int) bool {
-	return c == nil || c.claim(bytes, c.limit(held+bytes <= largeBytes/4, 0))
+	return c == nil || c.reserve(bytes, c.limit(held+bytes <= largeBytes/4, 0))
 }
 
 // Return gives back what Take has charged.
@@ -61,8 +61,8 @@ func (c *Ceiling) overdraft(bytes int) int64 {
 	return min(max(c.used.Load()+int64(bytes)-c.overdrawn.Load()-(c.bytes-c.bytes/16), 0), int64(bytes))
 }
 
-// claim checks and charges in one step, since the budgets share no lock.
-func (c *Ceiling) claim(bytes int, limit int64) bool {
+// reserve checks and charges in one step, since the budgets share no lock.
+func (c *Ceiling) reserve(bytes int, limit int64) bool {
 	for {
 		used := c.used.Load()
 		if used+int64(bytes) > limit {

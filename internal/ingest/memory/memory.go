@@ -135,8 +135,8 @@ func (r *Reservation) charge(bytes int) error {
 		return apierr.New(apierr.TooLarge, "the request and its events would take more than the %d MiB that this node's memory budget allows: send smaller batches",
 			c.RequestBytes()>>20)
 	}
-	if r.account.Claim(int64(bytes)) {
-		if r.claimCeiling(bytes, own) {
+	if r.account.ChargeAhead(int64(bytes)) {
+		if r.reserveCeiling(bytes, own) {
 			r.bytes += bytes
 			return nil
 		}
@@ -154,14 +154,14 @@ func (r *Reservation) charge(bytes int) error {
 	return ErrExhausted
 }
 
-// claimCeiling charges the ceiling too, if it has room. own is what the request and its work held before.
-func (r *Reservation) claimCeiling(bytes, own int) bool {
+// reserveCeiling charges the ceiling too, if it has room. own is what the request and its work held before.
+func (r *Reservation) reserveCeiling(bytes, own int) bool {
 	b, c := r.budget, r.budget.limits.Ceiling
-	if c == nil || c.claim(bytes, c.limit(false, r.beside+own+bytes)) {
+	if c == nil || c.reserve(bytes, c.limit(false, r.beside+own+bytes)) {
 		return true
 	}
 	modest := r.request != nil && r.bytes+bytes <= b.limits.UsualWork || b.pool.HeldBy(r.tenant) <= largeBytes
-	return modest && c.claim(bytes, c.limit(true, 0))
+	return modest && c.reserve(bytes, c.limit(true, 0))
 }
 
 // ShrinkTo gives up all but some bytes.

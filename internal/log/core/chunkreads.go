@@ -15,8 +15,8 @@ import (
 const (
 	// maxChunkReads bounds the chunks that are being read, or have been and are not yet taken.
 	maxChunkReads = 64
-	// keepUnclaimedFor is how long a chunk waits for whoever asked for it.
-	keepUnclaimedFor = 2 * second
+	// keepUntakenFor is how long a chunk waits for whoever asked for it.
+	keepUntakenFor = 2 * second
 )
 
 // errReading means that a chunk is not in memory yet.
@@ -110,9 +110,9 @@ func (n *Node) repeatRead(q *request) {
 	n.replicas[slot].read(q)
 }
 
-func (n *Node) dropUnclaimedChunks() {
+func (n *Node) dropUntakenChunks() {
 	for ref, read := range n.chunkReads {
-		if read.done && n.now-read.doneAt > keepUnclaimedFor {
+		if read.done && n.now-read.doneAt > keepUntakenFor {
 			delete(n.chunkReads, ref)
 		}
 	}

@@ -8,7 +8,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 )
 
-// The log gives two times, and docs/time.md says what each may decide.
+// The log gives two times, and docs/internals/time.md says what each may decide.
 //
 // A stamp is never ahead of most clocks, and never falls. It may trail by any amount without harm. Most clocks that stay
 // wrong do take it ahead, so events and keys also go by clock.Witness. The agreed time is right to within a couple of seconds,

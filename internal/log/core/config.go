@@ -29,6 +29,8 @@ const (
 	heartbeatEvery = second / 10
 	// suspectAfter is how long a peer may leave our frames unanswered.
 	suspectAfter = second * 14 / 10
+	// suspectFounderAfter takes its place while a cluster's logs are being founded.
+	suspectFounderAfter = 6 * second
 	// stalledAfter is how long one batch may take before peers are told, unless theirs are slow too: see pace.go.
 	stalledAfter = 2 * second
 	// retryAfter is the first wait for an answer. It doubles up to maxRetryAfter.

@@ -43,3 +43,18 @@ func (r *replica) awaitsFounders(o *round, requiredVoters voters) bool {
 		return rep.flags&flagUnused != 0 && rep.from != r.node.self && requiredVoters.has(rep.from)
 	})
 }
+
+// isFounding reports whether many of this node's logs await their first election. Founders are then late
+// for each other's probes, and an election that passed over a late one would be followed by a second.
+func (n *Node) isFounding() bool {
+	due := 0
+	if !n.hasFounded {
+		n.each(func(r *replica) {
+			if r.last().epoch == 0 && r.latest.voters.has(n.self) {
+				due++
+			}
+		})
+	}
+	n.hasFounded = due < busyElections
+	return !n.hasFounded
+}

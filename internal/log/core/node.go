@@ -1,7 +1,7 @@
 // Package core is the replication protocol of one log node, for all the logs
 // that it holds. It starts no goroutine and reads no clock or socket: a driver
 // feeds it frames, ticks and finished writes, and calls Write and Flush. The
-// server and the simulator are the two drivers. docs/log.md explains the protocol.
+// server and the simulator are the two drivers. docs/internals/log.md explains the protocol.
 //
 // The protocol is multi-group Raft, with pre-vote, read index, leadership transfer,
 // learners and single-server changes of voters. Its leader is called the sequencer, a
@@ -67,8 +67,10 @@ type Node struct {
 	space    space
 	sweep    sweep
 	slowness slowness
-	thrift   thrift
-	seen     seen
+	// hasFounded is set once isFounding has been false.
+	hasFounded bool
+	thrift     thrift
+	seen       seen
 	// vouched is an operator's word that the disk which this run opened is not an old copy.
 	vouched bool
 	// answering is the nodes that answered when it was given. The operator's word is that the rest were stopped.
@@ -252,7 +254,7 @@ func (n *Node) Tick() {
 	n.tickSweep()
 	n.tickSpace()
 	n.remeasure()
-	n.dropUnclaimedChunks()
+	n.dropUntakenChunks()
 }
 
 func (n *Node) tickTimers() {

@@ -167,7 +167,7 @@ func (n *Node) setAlive(p *peer, alive bool) {
 
 func (n *Node) tickPeers() {
 	for _, p := range n.peers {
-		if n.now-p.ackedAt > suspectAfter {
+		if silence := n.now - p.ackedAt; p.alive && silence > suspectAfter && (silence > suspectFounderAfter || !n.isFounding()) {
 			n.setAlive(p, false)
 		}
 		every := heartbeatEvery

@@ -201,6 +201,7 @@ func (r *replica) raiseEpoch(e epoch) {
 		r.seq.resign()
 	}
 	r.epoch, r.vote, r.election, r.leader = e, 0, nil, nil
+	r.node.slowness.epochs++
 	r.matched, r.attempt, r.incoming, r.agreement = 0, 0, nil, 0
 	r.writeVote()
 	r.snooze(r.backoff() + r.campaignDelay())

@@ -43,8 +43,8 @@ type request struct {
 	session *Session
 	// unfinished is a read's page so far, if it has had to wait for a chunk.
 	unfinished *unfinishedPage
-	// claim goes with the answer to a read that no round has confirmed.
-	claim protocol.Claim
+	// assertion goes with the answer to a read that no round has confirmed.
+	assertion protocol.Assertion
 }
 
 type unfinishedPage struct {
@@ -61,7 +61,7 @@ func (n *Node) reply(q *request, p protocol.Reply) {
 	if len(s.out) == 0 {
 		n.talking = append(n.talking, s)
 	}
-	p.ID, p.Claim = q.ID, q.claim
+	p.ID, p.Assertion = q.ID, q.assertion
 	s.out = p.Append(s.out)
 }
 

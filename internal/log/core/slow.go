@@ -22,6 +22,8 @@ const (
 	// A node that commits busyControl records of the control log between two reports is late for sending them to every process.
 	// Whichever node took that log over would be as late, and each would hand all of its logs on in turn.
 	busyControl = 20
+	// Likewise a node that takes part in busyElections between two reports is late for those, and a handover would only bring more.
+	busyElections = 20
 )
 
 // DelayInterval is how often to call Node.ReportDelay.
@@ -35,6 +37,8 @@ type slowness struct {
 	cordoned bool
 	// control is the control log's commit point at the last report.
 	control logtypes.Position
+	// epochs counts those that its replicas have entered since then.
+	epochs int
 }
 
 // ReportDelay tells the node how long its work has lately waited for a processor and for the disk.
@@ -42,7 +46,9 @@ type slowness struct {
 func (n *Node) ReportDelay(delay time.Duration) {
 	delay += n.shortestRoundTrip()
 	n.self.delay = delay
-	if n.ordersBusyControl() || delay < slowDelay || !n.slowerThanPeers() {
+	isElecting := n.slowness.epochs >= busyElections || n.isFounding()
+	n.slowness.epochs = 0
+	if n.ordersBusyControl() || delay < slowDelay || !n.slowerThanPeers() || isElecting {
 		n.slowness.reports = 0
 		return
 	}

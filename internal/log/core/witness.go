@@ -7,7 +7,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/log/protocol"
 )
 
-// A client may carry out the read index itself: see protocol.Claim. The sequencer and its witnesses then exchange no
+// A client may carry out the read index itself: see protocol.Assertion. The sequencer and its witnesses then exchange no
 // frame, which would have shown either that it is an old run of its node. So a standing covers every voter's incarnation.
 
 // standing returns this replica's, given the sequencer of its epoch.
@@ -28,17 +28,17 @@ func (s *sequencer) answerProvisionally(q *request) bool {
 	if !q.Provisional || q.Op == protocol.OpTrim || s.pledge != nil || !s.latest.voters.has(self) || s.seal > s.upheld {
 		return false
 	}
-	var claim protocol.Claim
+	var assertion protocol.Assertion
 	for _, p := range s.latest.voters {
-		if p != self && !claim.AddWitness(p.id) {
+		if p != self && !assertion.AddWitness(p.id) {
 			return false
 		}
 	}
-	if !claim.IsSet() {
+	if !assertion.IsSet() {
 		return false
 	}
-	claim.Standing = s.standing(self)
-	q.claim = claim
+	assertion.Standing = s.standing(self)
+	q.assertion = assertion
 	s.answer(q)
 	return true
 }

@@ -224,10 +224,10 @@ func (c *Client) onReply(n *node, p *protocol.Reply) {
 		switch {
 		case k.done == nil:
 			c.pages.put(k)
-		case !p.Claim.IsSet():
+		case !p.Assertion.IsSet():
 			c.finish(k)
 		case k.inquiry != nil:
-			c.onClaim(k)
+			c.onAssertion(k)
 		default:
 			c.retry(k, "the reply was provisional, unasked")
 		}

@@ -11,10 +11,10 @@ import (
 )
 
 // A read asks just enough witnesses, at the same time as the sequencer. If they are late it asks the rest, and if that
-// proves nothing either, it has the sequencer confirm the read. Only protocol.Claim.Lacks has a part in safety.
+// proves nothing either, it has the sequencer confirm the read. Only protocol.Assertion.Lacks has a part in safety.
 
 const (
-	// Witnesses are late once the claim has waited for them as long as it took to come, and at least leastLate.
+	// Witnesses are late once the assertion has waited for them as long as it took to come, and at least leastLate.
 	leastLate = 2 * time.Millisecond
 	// The rest get that long again, and at least leastPatience.
 	leastPatience = 50 * time.Millisecond
@@ -35,9 +35,9 @@ type inquiry struct {
 	asked []*node
 	calls []*call
 	heard []protocol.Testimony
-	// claimed is set once the read has its provisional reply, and hedged once all witnesses have been asked.
-	claimed, hedged bool
-	timer           *time.Timer
+	// asserted is set once the read has its provisional reply, and hedged once all witnesses have been asked.
+	asserted, hedged bool
+	timer            *time.Timer
 }
 
 type proofCounters struct{ prompt, hedged, failed prometheus.Counter }
@@ -149,13 +149,13 @@ func (c *Client) onTestimony(k *call, n *node, p *protocol.Reply) {
 	c.weigh(k.inquiry)
 }
 
-// onClaim is called once a read has its provisional reply.
-func (c *Client) onClaim(k *call) {
+// onAssertion is called once a read has its provisional reply.
+func (c *Client) onAssertion(k *call) {
 	q, known := k.inquiry, c.witnesses[k.Shard][:0]
-	for _, id := range k.reply.Claim.Witnesses() {
+	for _, id := range k.reply.Assertion.Witnesses() {
 		known = append(known, c.node(id))
 	}
-	c.witnesses[k.Shard], q.claimed = known, true
+	c.witnesses[k.Shard], q.asserted = known, true
 	c.reached(k.Shard, k.reply.Position) // so that its records are on their way meanwhile
 	took := time.Since(q.began)
 	if len(q.asked) == 0 { // as a witness is only now asked
@@ -169,10 +169,10 @@ func (c *Client) onClaim(k *call) {
 
 // weigh ends an inquiry, or sees to it that enough witnesses are still to be heard.
 func (c *Client) weigh(q *inquiry) {
-	if q.isOver() || !q.claimed {
+	if q.isOver() || !q.asserted {
 		return
 	}
-	lacks := q.read.reply.Claim.Lacks(q.heard)
+	lacks := q.read.reply.Assertion.Lacks(q.heard)
 	if lacks == 0 {
 		if q.hedged {
 			c.proofs.hedged.Inc()
@@ -206,7 +206,7 @@ func (q *inquiry) noteLate() {
 	}
 }
 
-func (c *Client) onLate(q *inquiry, claimTook time.Duration) {
+func (c *Client) onLate(q *inquiry, assertionTook time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	switch {
@@ -218,7 +218,7 @@ func (c *Client) onLate(q *inquiry, claimTook time.Duration) {
 		q.hedged = true
 		c.summon(q, len(c.witnesses[q.read.Shard]))
 		q.flush()
-		q.timer.Reset(max(claimTook, leastPatience))
+		q.timer.Reset(max(assertionTook, leastPatience))
 	}
 }
 

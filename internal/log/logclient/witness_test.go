@@ -35,7 +35,7 @@ func inCourt(t *testing.T, play func(*court)) {
 		c.mu.Unlock()
 
 		c.begin(c.a) // Its first read learns who the witnesses are.
-		c.claim(c.b)
+		c.assertLead(c.b)
 		c.testify(c.b, standing)
 		c.expectDone()
 		c.begin(c.a, c.b)
@@ -94,11 +94,11 @@ func (c *court) reply(n *node, p protocol.Reply) {
 	c.onReply(n, &replies[0])
 }
 
-func (c *court) claim(waiting ...*node) {
+func (c *court) assertLead(waiting ...*node) {
 	c.t.Helper()
-	p := protocol.Reply{Status: protocol.StatusOK, Position: 5, Claim: protocol.Claim{Standing: standing}}
-	p.Claim.AddWitness(c.b.id)
-	p.Claim.AddWitness(c.rest.id)
+	p := protocol.Reply{Status: protocol.StatusOK, Position: 5, Assertion: protocol.Assertion{Standing: standing}}
+	p.Assertion.AddWitness(c.b.id)
+	p.Assertion.AddWitness(c.rest.id)
 	c.reply(c.a, p)
 	c.expect(waiting...)
 }
@@ -126,10 +126,10 @@ func TestAProvisionalAnswerCountsOnlyOnceAWitnessBearsItOut(t *testing.T) {
 		"the witness answers first": func(c *court) {
 			c.testify(c.b, standing)
 			c.expect(c.a)
-			c.claim()
+			c.assertLead()
 		},
 		"the witness is late, and is passed over next time": func(c *court) {
-			c.claim(c.b)
+			c.assertLead(c.b)
 			time.Sleep(leastLate)
 			c.expect(c.b, c.rest)
 			c.testify(c.rest, standing)
@@ -137,7 +137,7 @@ func TestAProvisionalAnswerCountsOnlyOnceAWitnessBearsItOut(t *testing.T) {
 			c.begin(c.a, c.rest)
 		},
 		"the witness's connection breaks": func(c *court) {
-			c.claim(c.b)
+			c.assertLead(c.b)
 			c.mu.Lock()
 			c.fail(c.b, true, errors.New("reset"))
 			c.mu.Unlock()
@@ -147,12 +147,12 @@ func TestAProvisionalAnswerCountsOnlyOnceAWitnessBearsItOut(t *testing.T) {
 		},
 		"one knows of a later epoch, and the other refuses": func(c *court) {
 			c.testify(c.b, standing+1)
-			c.claim(c.rest)
+			c.assertLead(c.rest)
 			c.reply(c.rest, protocol.Reply{Status: protocol.StatusElsewhere})
 			c.expectConfirmation()
 		},
 		"both are silent": func(c *court) {
-			c.claim(c.b)
+			c.assertLead(c.b)
 			time.Sleep(leastLate + leastPatience)
 			c.expectConfirmation()
 			c.begin(c.a)

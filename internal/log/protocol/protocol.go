@@ -49,7 +49,7 @@ type Request struct {
 	Payload  []byte
 	// Unhurried is as from log.IsUnhurried.
 	Unhurried bool
-	// Provisional lets the sequencer answer a read at once, with a Claim for the client to check. It needs cluster version 4.
+	// Provisional lets the sequencer answer a read at once, with an Assertion for the client to check. It needs cluster version 4.
 	Provisional bool
 }
 
@@ -130,19 +130,19 @@ type Reply struct {
 	Time     logtypes.Time
 	// Payload is a verdict, an answer, a page's entries, or what Status says.
 	Payload []byte
-	// Claim, if it is set, makes the reply void until followers have borne it out.
-	Claim Claim
+	// Assertion, if it is set, makes the reply void until followers have borne it out.
+	Assertion Assertion
 }
 
-// claimBit is added to a Status.
-const claimBit = 0x80
+// assertionBit is added to a Status.
+const assertionBit = 0x80
 
 // Append encodes the reply.
 func (p *Reply) Append(dst []byte) []byte {
 	dst = append(wire.AppendUvarint(dst, p.ID), byte(p.Status))
-	if p.Claim.IsSet() {
-		dst[len(dst)-1] |= claimBit
-		dst = p.Claim.append(dst)
+	if p.Assertion.IsSet() {
+		dst[len(dst)-1] |= assertionBit
+		dst = p.Assertion.append(dst)
 	}
 	if p.Status == StatusElsewhere {
 		dst = wire.AppendBool(dst, p.Slow)
@@ -157,8 +157,8 @@ func ParseReplies(dst []Reply, frame []byte) ([]Reply, error) {
 	r := wire.NewReader(frame)
 	for r.Len() > 0 {
 		p := Reply{ID: r.Uvarint(), Status: Status(r.Byte())}
-		if p.Status&claimBit != 0 {
-			p.Status, p.Claim = p.Status&^claimBit, readClaim(r)
+		if p.Status&assertionBit != 0 {
+			p.Status, p.Assertion = p.Status&^assertionBit, readAssertion(r)
 		}
 		if p.Status == StatusElsewhere {
 			p.Slow = r.Bool()

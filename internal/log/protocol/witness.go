@@ -31,21 +31,21 @@ func ParseTestimony(p *Reply) (Testimony, bool) {
 	return t, p.Status == StatusOK && r.Done() == nil
 }
 
-// maxWitnesses is the most followers that a Claim can name.
+// maxWitnesses is the most followers that an Assertion can name.
 const maxWitnesses = 7
 
-// A Claim is a sequencer's word that it still leads.
-type Claim struct {
+// An Assertion is a sequencer's word that it still leads.
+type Assertion struct {
 	Standing  Standing
 	count     uint8
 	witnesses [maxWitnesses]placement.NodeID
 }
 
-// IsSet reports whether there is a claim.
-func (c *Claim) IsSet() bool { return c.count > 0 }
+// IsSet reports whether there is an assertion.
+func (c *Assertion) IsSet() bool { return c.count > 0 }
 
 // AddWitness names one of the other voters, and reports whether there was room for it. All of them must be named.
-func (c *Claim) AddWitness(id placement.NodeID) bool {
+func (c *Assertion) AddWitness(id placement.NodeID) bool {
 	if c.count == maxWitnesses {
 		return false
 	}
@@ -55,13 +55,13 @@ func (c *Claim) AddWitness(id placement.NodeID) bool {
 }
 
 // Witnesses returns the voters but the sequencer.
-func (c *Claim) Witnesses() []placement.NodeID { return c.witnesses[:c.count] }
+func (c *Assertion) Witnesses() []placement.NodeID { return c.witnesses[:c.count] }
 
 // NeededOf returns how many of so many witnesses make a majority with the sequencer.
 func NeededOf(witnesses int) int { return (witnesses + 1) / 2 }
 
-// Lacks returns how many more witnesses must bear the claim out. All testimony must have been asked for after the read began.
-func (c *Claim) Lacks(heard []Testimony) int {
+// Lacks returns how many more witnesses must bear the assertion out. All testimony must have been asked for after the read began.
+func (c *Assertion) Lacks(heard []Testimony) int {
 	lacks := NeededOf(int(c.count))
 	for _, id := range c.Witnesses() {
 		for _, t := range heard {
@@ -74,7 +74,7 @@ func (c *Claim) Lacks(heard []Testimony) int {
 	return max(lacks, 0)
 }
 
-func (c *Claim) append(dst []byte) []byte {
+func (c *Assertion) append(dst []byte) []byte {
 	dst = append(wire.AppendUint64(dst, uint64(c.Standing)), c.count)
 	for _, id := range c.Witnesses() {
 		dst = wire.AppendUint64(dst, uint64(id))
@@ -82,8 +82,8 @@ func (c *Claim) append(dst []byte) []byte {
 	return dst
 }
 
-func readClaim(r *wire.Reader) Claim {
-	c := Claim{Standing: Standing(r.Uint64())}
+func readAssertion(r *wire.Reader) Assertion {
+	c := Assertion{Standing: Standing(r.Uint64())}
 	for range r.Byte() {
 		if !c.AddWitness(placement.NodeID(r.Uint64())) {
 			r.Fail()

@@ -1,6 +1,6 @@
 // Package recovery decides what an operator can do for logs that cannot resume
 // by themselves. It takes a survey of every log node and returns a plan, and does
-// no I/O: the API and the simulator carry the plan out. docs/log.md explains it.
+// no I/O: the API and the simulator carry the plan out. docs/internals/log.md explains it.
 package recovery
 
 import (

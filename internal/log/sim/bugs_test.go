@@ -92,9 +92,9 @@ var plantedSoleVoterBugs = []plantedBug{
 
 // plantedWitnessBugs are in the reads whose freshness a client checks itself.
 var plantedWitnessBugs = []plantedBug{
-	{"believe a claim without a witness", "protocol/witness.go", "return (witnesses + 1) / 2", "return witnesses / 3"},
+	{"believe an assertion without a witness", "protocol/witness.go", "return (witnesses + 1) / 2", "return witnesses / 3"},
 	{"take testimony for another sequencer", "protocol/witness.go", " && t.Standing == c.Standing", ""},
-	{"claim before committing in the new epoch", "core/witness.go", " || s.seal > s.upheld", ""},
+	{"assert its lead before committing in the new epoch", "core/witness.go", " || s.seal > s.upheld", ""},
 	{"testify as a run that has been replaced", "core/witness.go", "uint64(p.incarnation)", "0"},
 	{"testify while recovering", "core/witness.go", " || r.recoveryState == recovering", ""},
 }

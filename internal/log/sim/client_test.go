@@ -26,9 +26,9 @@ type call struct {
 	// floor is the highest position that any call had returned when this one began.
 	floor logtypes.Position
 	then  func(*protocol.Reply)
-	// claimed is a provisional reply that waits for more testimony than heard.
-	claimed *protocol.Reply
-	heard   []protocol.Testimony
+	// asserted is a provisional reply that waits for more testimony than heard.
+	asserted *protocol.Reply
+	heard    []protocol.Testimony
 }
 
 func newClient(w *world, p *process) *client {
@@ -59,10 +59,10 @@ func (c *client) Send(frame []byte) {
 
 // take checks a reply, unless it is provisional and has not been borne out yet.
 func (k *call) take(p *protocol.Reply) {
-	k.claimed = nil
-	if p.Claim.IsSet() {
-		if p.Claim.Lacks(k.heard) > 0 {
-			k.claimed = p
+	k.asserted = nil
+	if p.Assertion.IsSet() {
+		if p.Assertion.Lacks(k.heard) > 0 {
+			k.asserted = p
 			return
 		}
 		k.oracle.w.witnessedReads++

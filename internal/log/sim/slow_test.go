@@ -126,6 +126,78 @@ func TestABusyControlLogMovesNoLogs(t *testing.T) {
 	}
 }
 
+// withManyLogs runs a script on three nodes that have yet to boot.
+func withManyLogs(t *testing.T, shards int, run func(script)) {
+	w := &world{rng: rand.New(rand.NewPCG(1, 0)), tuning: core.DefaultTuning(false)}
+	w.cluster.Shards, w.cluster.Replicas, w.weather = shards, 3, weather{latency: ms, diskLatency: 2 * ms}
+	if err := w.catch(func() { w.populate(3, 3); run(script{world: w}) }); err != nil {
+		t.Error(err)
+	}
+}
+
+func (s script) expectOnlyFirstElections() {
+	s.runFor(time.Minute)
+	if s.elections() != uint64(len(s.logs)) {
+		s.failf("%d logs had %d elections", len(s.logs), s.elections())
+	}
+}
+
+// Founding many logs makes some nodes late, which is no reason to hold all of their elections again.
+func TestANodeThatIsLateWhileItFoundsLogsKeepsThem(t *testing.T) {
+	withManyLogs(t, 100, func(s script) {
+		late := s.hosts[0]
+		delays := map[*host]time.Duration{late: time.Second}
+		s.reportDelays(func(h *host) time.Duration { return max(delays[h], ms) })
+		for _, h := range s.hosts {
+			s.boot(h)
+			s.runFor(2 * time.Second)
+		}
+		clear(delays)
+		s.expectOnlyFirstElections()
+		delays[late] = time.Second
+		s.runFor(4 * time.Second)
+		if n := late.process.Status().Sequencers; n > 0 {
+			s.failf("it still orders %d logs, though it is late without that cause", n)
+		}
+	})
+}
+
+// A founder may be silent for seconds under the others' probes. If they passed it over, it would later take its logs from them.
+func TestAFounderThatFallsSilentIsWaitedFor(t *testing.T) {
+	withManyLogs(t, 100, func(s script) {
+		for _, h := range s.hosts {
+			s.boot(h)
+		}
+		s.runFor(150 * ms) // The first elections are about to begin.
+		s.hosts[0].pausedUntil = s.now + 3*time.Second
+		s.expectOnlyFirstElections()
+	})
+}
+
+// A node that is handed many logs is late for their elections, and must not hand all of its own on.
+func TestANodeThatIsLateForElectionsKeepsItsLogs(t *testing.T) {
+	withManyLogs(t, 300, func(s script) {
+		for _, h := range s.hosts {
+			s.boot(h)
+		}
+		s.runFor(10 * time.Second)
+		late, leaving := s.hosts[0].process, s.hosts[1].process
+		report := func(times int) {
+			for range times {
+				s.input(late, 0, func() { late.ReportDelay(time.Second) })
+				s.runFor(core.DelayInterval)
+			}
+		}
+		report(3)
+		s.input(leaving, 0, func() { leaving.SetCordoned(true) })
+		s.runFor(core.DelayInterval)
+		report(3)
+		if late.Status().Sequencers == 0 {
+			s.failf("it has handed its logs on")
+		}
+	})
+}
+
 // Every fsync takes seconds, as on a disk that others have swamped. That may cost time, but not all service.
 func TestLogsElectASequencerOnVerySlowDisks(t *testing.T) {
 	for _, hurry := range []bool{false, true} {

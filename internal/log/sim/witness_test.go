@@ -21,8 +21,8 @@ func (w *world) askWitnesses(read *call) {
 			if t, ok := protocol.ParseTestimony(p); ok {
 				read.heard = append(read.heard, t)
 			}
-			if read.claimed != nil {
-				read.take(read.claimed)
+			if read.asserted != nil {
+				read.take(read.asserted)
 			}
 		}
 		w.submit(h.process, k, w.upTo(pick(w, ms, ms, 100*ms)))

@@ -62,6 +62,7 @@ type Leaf struct {
 	complain rate.Sometimes
 
 	rescans, unreadable atomic.Int64
+	wideTurns           atomic.Int64
 	holds               holds
 	confirmed           *memo.Map[roundShard, logtypes.Position]
 	confirmations       sync.Map // of *confirmations, by shard
@@ -82,6 +83,9 @@ func New(cfg Config, logger *slog.Logger) *Leaf {
 
 // Rescans counts the scans that were begun again because of an unreadable block.
 func (l *Leaf) Rescans() int64 { return l.rescans.Load() }
+
+// WideTurns counts the shards that have taken turns, since their requests had many.
+func (l *Leaf) WideTurns() int64 { return l.wideTurns.Load() }
 
 // Unreadable counts the shards that replies have listed as failed.
 func (l *Leaf) Unreadable() int64 { return l.unreadable.Load() }

@@ -116,6 +116,7 @@ func (l *Leaf) beginEach(ctx context.Context, count int, attempt func(int)) {
 		begin(i, func() {})
 	}
 	if count > narrowShards {
+		l.wideTurns.Add(int64(count - narrowShards))
 		go func() {
 			for i := narrowShards; i < count; i++ {
 				begin(i, l.wide.Take(ctx))

@@ -13,6 +13,8 @@ import (
 type buildQueue struct {
 	mu   sync.Mutex
 	free int
+	// running counts the steps under way, overlong ones too.
+	running int
 	// waiting has when each builder's turn is due.
 	waiting map[*builder]time.Time
 	// overlong counts each tenant's steps that have outlasted their turn. Those have given
@@ -47,28 +49,29 @@ func (q *buildQueue) enter(b *builder, turn policy.Turn) bool {
 	}
 	delete(q.waiting, b)
 	q.free--
+	q.running++
 	return true
 }
 
 // run runs a step that has entered.
 func (q *buildQueue) run(b *builder, step func() error) error {
 	tenant := b.tenantLane()
-	change := func(free, overlong int) {
+	change := func(free, overlong, running int) {
 		q.mu.Lock()
 		defer q.mu.Unlock()
-		q.free += free
+		q.free, q.running = q.free+free, q.running+running
 		q.overlong[tenant] += overlong
 		if q.overlong[tenant] == 0 {
 			delete(q.overlong, tenant)
 		}
 		q.wakeAll()
 	}
-	turn := time.AfterFunc(policy.BuildTurn, func() { change(1, 1) })
+	turn := time.AfterFunc(policy.BuildTurn, func() { change(1, 1, 0) })
 	defer func() {
 		if turn.Stop() {
-			change(1, 0)
+			change(1, 0, -1)
 		} else {
-			change(0, -1)
+			change(0, -1, -1)
 		}
 	}()
 	return step()
@@ -80,6 +83,13 @@ func (q *buildQueue) holdsUp(b *builder) bool {
 	defer q.mu.Unlock()
 	_, queued := q.waiting[b]
 	return queued
+}
+
+// count returns how many builders are waiting, and how many have a step under way.
+func (q *buildQueue) count() (waiting, running int) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return len(q.waiting), q.running
 }
 
 // isBusy reports whether any builder is waiting, or has a long step under way.

@@ -19,6 +19,10 @@ func (m *Manager) MustScan(ctx context.Context, job *scan.Job, snapshots []scan.
 	if scan.HasSamples(snapshots) || policy.IsCrowd(job.CPU.Peers()) {
 		return false
 	}
+	waiting, running := m.builds.count()
+	if q := (query{snapshots: snapshots}); policy.SparesBuilds(waiting, running, m.moment()) && q.scanWork(job.Plan.Range) >= policy.LargeScan {
+		return false
+	}
 	for i := 0; i < len(snapshots) && !job.NoResultCache; i++ {
 		m.mu.RLock()
 		set := m.sets[setKey{job.Dataset, m.Anchor(job.Dataset, snapshots[i].Shard)}]

@@ -147,7 +147,8 @@ type query struct {
 	measures []int
 	// coverage is that of the whole job, unless its window is short.
 	coverage policy.Coverage
-	// repeated says that the query has come before. summarized says that summaries answer this run, and needsNoView that they will the next.
+	// repeated says that the query has come before, and summarized that summaries answer this run.
+	// needsNoView says that summaries leave so little to scan that no view is worth keeping.
 	repeated, summarized, needsNoView bool
 	// scanning is set if it has one of waiting.places, and waited if it is in waiting.count.
 	scanning, waited bool

@@ -28,6 +28,9 @@ func (set *viewSet) keepTables(q *query, at policy.Moment) {
 	}
 	set.tablesChecked = at.Now
 	set.tables = slices.DeleteFunc(set.tables, func(v *view) bool { return !v.Active })
+	if !set.manager.limits.WantsTables(set.tableDemand, len(set.tables) > 0, at) {
+		return
+	}
 	for _, plan := range set.manager.tablePlans(q.snapshots) {
 		v, _ := set.remember(plan, at)
 		if v == nil || !set.setPlan(v, plan) {
@@ -101,7 +104,7 @@ func (set *viewSet) buildsTableFor(plan *sql.Plan) bool {
 	})
 }
 
-// KeepsTableFor reports whether the nodes that serve some shards keep a table view for a need, while their queries keep coming.
+// KeepsTableFor reports whether the nodes that serve some shards keep a table view for a need, while new panels keep coming.
 func (m *Manager) KeepsTableFor(id shard.DatasetID, snapshots []scan.Snapshot, need *summary.Need) bool {
 	groups := map[logtypes.Shard][]scan.Snapshot{}
 	for _, s := range snapshots {

@@ -1,5 +1,5 @@
 // Package views keeps the aggregations that repeat current along the log, as incrementally maintained
-// materialized views. It owns every result that a node keeps. docs/queries.md is the operator's description.
+// materialized views. It owns every result that a node keeps. docs/internals/queries.md is the operator's description.
 //
 // A view is a plan's partial results by time, in panes. The views of one dataset's group of shards form a set. They share an
 // epoch, which is a snapshot of each shard at which all of their panes are exact, and a flow, which is the recent and the late

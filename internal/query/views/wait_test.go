@@ -165,3 +165,18 @@ func TestTheFirstPanelsOfADashboardJoinItsBuildOnBusyProcessors(t *testing.T) {
 		}
 	}
 }
+
+func TestNoPanelComesInInstalmentsWhileBuildsQueue(t *testing.T) {
+	mt := setOfPanels(1, 0)
+	q := queryOf(mt, 1<<25, admit.New)
+	mt.cfg.Layout = shard.Layout{Shards: 1}
+	q.job.NoResultCache = true // Nothing else then keeps it from scanning.
+	if !mt.MustScan(t.Context(), q.job, q.snapshots) {
+		t.Error("an idle node would not scan")
+	}
+	mt.builds.free = 0
+	mt.builds.enter(&mt.builders[panelLane], policy.LastTurn)
+	if mt.MustScan(t.Context(), q.job, q.snapshots) {
+		t.Error("it would scan beside the builds")
+	}
+}

@@ -20,13 +20,14 @@ type Matcher struct {
 	pattern   *syntax.Regexp
 	steps     int
 	choices   []choice
+	tail      int // see tailBytes
 	built     atomic.Pointer[dfa]
 	bytesLeft atomic.Int64 // before the DFA is built
 }
 
 // NewMatcher returns the matcher of a pattern of so many steps.
 func NewMatcher(pattern *syntax.Regexp, steps int) *Matcher {
-	m := &Matcher{pattern: pattern, steps: steps, choices: choicesOf(pattern)}
+	m := &Matcher{pattern: pattern, steps: steps, choices: choicesOf(pattern), tail: tailBytes(pattern)}
 	if steps <= maxDFASteps {
 		m.bytesLeft.Store(bytesBeforeDFA)
 	}
@@ -43,6 +44,7 @@ func (m *Matcher) Sieve() substring.Sieve {
 
 // Match reports whether the pattern matches anywhere in text. While there is no DFA, slow decides that.
 func (m *Matcher) Match(text string, slow func(string) bool) bool {
+	text = m.tailOf(text)
 	if rulesOut(m.choices, text) {
 		return false
 	}
@@ -54,10 +56,19 @@ func (m *Matcher) Match(text string, slow func(string) bool) bool {
 
 // MatchWhile is Match for a long text. The DFA calls proceed as NFA.MatchWhile does.
 func (m *Matcher) MatchWhile(text string, proceed func(bytes int) bool, slow func(string) bool) bool {
+	text = m.tailOf(text)
 	if d := m.dfaFor(text); d != nil {
 		return d.matchWhile(text, proceed)
 	}
 	return slow(text)
+}
+
+// tailOf returns the part of a text that decides the match.
+func (m *Matcher) tailOf(text string) string {
+	if m.tail > 0 && len(text) > m.tail {
+		return text[len(text)-m.tail:]
+	}
+	return text
 }
 
 // dfaFor counts a text toward the building of the DFA, and returns the DFA if there is one.

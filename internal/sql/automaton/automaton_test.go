@@ -103,7 +103,7 @@ func TestOnlyTheFirstTextsAreLeftToRegexp(t *testing.T) {
 func TestALongTextMeetsTheDFAInStretches(t *testing.T) {
 	// Characters of two and three bytes lie across the ends of stretches.
 	long := strings.Repeat("xé€", bytesBeforeDFA)
-	for pattern, want := range map[string]bool{`€$`: true, `é$`: false, `^(xé€)*$`: true, `€x€`: false} {
+	for pattern, want := range map[string]bool{`€+$`: true, `é+$`: false, `^(xé€)*$`: true, `€x€`: false} {
 		tree, _ := syntax.Parse(pattern, syntax.Perl)
 		matcher, read := NewMatcher(tree, 20), 0
 		byRegexp := func(string) bool { t.Fatalf("%s was left to Go's regexp", pattern); return false }

@@ -30,7 +30,7 @@ type Backup struct {
 
 // Help is the longer text of --help.
 func (*Backup) Help() string {
-	return `It runs while the cluster serves, on a machine that can reach the log and blob nodes, and copies only the blocks that are new. The backup holds every tenant's events, unencrypted. docs/backup.md has more.
+	return `It runs while the cluster serves, on a machine that can reach the log and blob nodes, and copies only the blocks that are new. The backup holds every tenant's events, unencrypted. docs/operations/backup.md has more.
 
     shardlog backup --cluster data --to /mnt/backups --keep 7`
 }

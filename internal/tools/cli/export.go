@@ -28,7 +28,7 @@ type Export struct {
 
 // Help is the longer text of --help.
 func (*Export) Help() string {
-	return `The file is exact at the positions in its metadata. docs/backup.md has its types.
+	return `The file is exact at the positions in its metadata. docs/operations/backup.md has its types.
 
     shardlog export requests --where "time > now() - interval '1 day'" --to day.parquet`
 }

@@ -11,7 +11,7 @@ func (*Send) Help() string {
 
 // Help is the longer text of --help.
 func (*SQL) Help() string {
-	return `The dialect is PostgreSQL's, in UTC. docs/sql.md has all of it.
+	return `The dialect is PostgreSQL's, in UTC. docs/reference/sql.md has all of it.
 
     shardlog sql "SELECT * FROM requests ORDER BY time DESC LIMIT 10"
     shardlog sql -f csv "SELECT date_trunc('minute', time), count(*) FROM requests
@@ -42,7 +42,7 @@ func (*Token) Help() string {
 
 // Help is the longer text of --help.
 func (*Node) Help() string {
-	return `To replace a node, one at a time (docs/operations.md has more):
+	return `To replace a node, one at a time (docs/operations/cluster.md has more):
 
     export SHARDLOG_CLUSTER=cluster.json
     shardlog node add blob-4      # listed in the file, and running

@@ -170,7 +170,7 @@ func resume(ctx context.Context, api *client.Client, allowed client.Recovery) (c
 		if unannounced && err == nil && plan.Loss != allowed.AcceptLoss {
 			unannounced = false
 			fmt.Println("The loss is accepted. Repeat the deletes, revocations and changes of settings that were made since then.")
-			fmt.Println("Repeat drops, and deletes by their positions, before batches: see \"Sending lost calls again\" in docs/recovery.md.")
+			fmt.Println("Repeat drops, and deletes by their positions, before batches: see \"Sending lost calls again\" in docs/operations/recovery.md.")
 		}
 		if len(plan.UncheckedShards) > 0 {
 			fmt.Printf("Tenants' tokens work again. %s could not be asked for dropped tenants, so repeat the latest drops of tenants.\n",

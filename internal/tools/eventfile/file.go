@@ -1,6 +1,6 @@
 // Package eventfile reads the files that people keep events in, and gives each event as a line of JSON
 // that an ingest node will accept. What could be read in two ways is refused by name, or warned of.
-// docs/files.md is its contract.
+// docs/reference/files.md is its contract.
 package eventfile
 
 import (

@@ -1,5 +1,5 @@
 // Package filesource sends a file to a dataset as a source whose offsets count its events, so that
-// each is saved once however often the file is sent. docs/sources.md is its contract.
+// each is saved once however often the file is sent. docs/reference/sources.md is its contract.
 //
 // A file is known by its events, and so stays the same when it is moved, copied, compressed or added to.
 // Its path, an outline and a sample serve to notice that it was edited, cut or joined. All that is remembered of it is in the cluster.
@@ -170,7 +170,7 @@ func (j *job) round(ctx context.Context, heads []sum) error {
 		id.vouched = file.events
 	}
 	if id.saved < file.events {
-		err = j.claim(ctx, &id, file)
+		err = j.takeEvents(ctx, &id, file)
 	} else {
 		err = j.checkCopy(ctx, id, file)
 	}

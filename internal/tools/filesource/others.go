@@ -131,8 +131,8 @@ func (id *identity) unlessResumedAtQuota(err error) error {
 	return err
 }
 
-// claim makes sure that no other file has the events that are about to be sent, and that no other sender will save them.
-func (j *job) claim(ctx context.Context, id *identity, file *comparison) error {
+// takeEvents makes sure that no other file has the events that are about to be sent, and that no other sender will save them.
+func (j *job) takeEvents(ctx context.Context, id *identity, file *comparison) error {
 	err := j.checkUnsent(ctx, id, file, j.files)
 	if err == nil {
 		err = j.checkExcerpt(ctx, id, file)

@@ -73,7 +73,7 @@ func TestAnOldFileIsNotTakenForUnchanged(t *testing.T) {
 	j := job{Sender: &Sender{Client: api, Dataset: "d", files: map[string]description{name: {sample: stored}}, cannotQuery: true}, last: pathNote{source: name}}
 	j.file = File{Modified: time.Unix(1, 0), Each: func(func(eventfile.Event) error) error { return nil },
 		Resuming: func(events int64) error { return fmt.Errorf("typed by %d rows", events) }}
-	if err := j.claim(t.Context(), &identity{source: &candidate{name: name}, saved: 2}, file); fmt.Sprint(err) != "typed by 2 rows" {
+	if err := j.takeEvents(t.Context(), &identity{source: &candidate{name: name}, saved: 2}, file); fmt.Sprint(err) != "typed by 2 rows" {
 		t.Error(err)
 	}
 }

@@ -1,4 +1,4 @@
-// Package kafka feeds a Kafka topic into a dataset, each message once. docs/kafka.md is its contract.
+// Package kafka feeds a Kafka topic into a dataset, each message once. docs/reference/kafka.md is its contract.
 //
 // Each partition is a source, whose offsets are the only truth. The consumer group only shares out the
 // work: two feeders that both believe they have a partition void each other's batches, and nothing more.

@@ -201,7 +201,7 @@ type Backup struct {
 }
 
 // AuditRestored asks a cluster that was restored from a backup for all that it holds. The replies are
-// recorded as answers of the original, given at the backup's positions while it was taken. Each keeps its own now().
+// recorded as answers of the original, given at the backup's positions while it was taken. Each keeps its own now(), and the times of its call.
 // Datasets that expire are left out, since their retention goes on.
 func (d *Driver) AuditRestored(restored Node, b Backup) {
 	for _, l := range d.lanes {
@@ -225,7 +225,7 @@ func (d *Driver) AuditRestored(restored Node, b Backup) {
 				d.record.Lapse(history.Restorable, "the backup of %v has no answer on %v: %d %s", b.Sent, l, op.Status, op.Message)
 				return
 			}
-			op.Sent, op.Returned = b.Sent, b.Returned
+			op.Called, op.Sent, op.Returned = [2]history.Time{op.Sent, op.Returned}, b.Sent, b.Returned
 			if op.OK() {
 				for shard := range op.Answer.Positions {
 					op.Answer.Positions[shard] = b.Positions[shard]

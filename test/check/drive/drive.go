@@ -32,15 +32,16 @@ type Config struct {
 	AdminToken string
 	Nodes      Nodes
 	// Authority is the file that vouches for the nodes' certificates, and Trust the same for HTTP. Both are empty without TLS.
-	Authority string
-	Trust     *tls.Config
-	KeyWindow time.Duration
-	Rate      int           // events a second, over the standard datasets that are not watched
-	WatchRate int           // and over those that are
-	Ease      int           // clients act this many times less often, with larger batches
-	Length    time.Duration // roughly how long the run is, which paces the deletes
-	Also      []string      // the further clients
-	Pagers    bool          // see beliefs.go
+	Authority   string
+	Trust       *tls.Config
+	KeyWindow   time.Duration
+	Rate        int           // events a second, over the standard datasets that are not watched
+	WatchRate   int           // and over those that are
+	Ease        int           // clients act this many times less often, with larger batches
+	Length      time.Duration // roughly how long the run is, which paces the deletes
+	Also        []string      // the further clients
+	Pagers      bool          // see beliefs.go
+	LongScrapes bool          // see routedSeries
 	// Elsewhere says that others started the cluster, so it may not be allowed to call this machine.
 	Elsewhere bool
 	// OwnAddress is where the cluster reaches this process, if not on loopback.

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// floodCallers is more than a node runs and queues for one tenant (docs/queries.md).
+	// floodCallers is more than a node runs and queues for one tenant (docs/internals/queries.md).
 	floodCallers = 500
 	// floodAnswers ends a flood early, since each has to be computed again.
 	floodAnswers = 1500

@@ -94,7 +94,7 @@ type Erasure struct {
 	Committed, Orphaned time.Duration
 }
 
-// The timers of docs/upkeep.md and docs/blob-service.md, without --hurry.
+// The timers of docs/internals/upkeep.md and docs/internals/blob-service.md, without --hurry.
 const (
 	// Three checkpoints of a quiet shard, the eviction of a reader, and the blob service's own bound.
 	usualCollection = 3*time.Minute + 30*time.Second + 5*time.Minute + time.Second

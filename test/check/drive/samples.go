@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -20,6 +21,9 @@ import (
 // No request has a key. A scrape comes again at any later time, in other company and by any protocol, and so to any shard.
 
 const samplesDataset, samplesRule, remoteWritePath = "metrics", "/v1/alerts/has-samples", "/api/v1/write"
+
+// routedSeries is how many series a request must list to be routed by them. The same one may be listed again.
+const routedSeries = 256
 
 var firstScrape = time.Date(2020, 1, 1, 0, 0, 0, 0, time.UTC)
 
@@ -83,6 +87,9 @@ func (d *Driver) writeScrapes(rng *rand.Rand, l *lane, scrapes ...history.Scrape
 	r := request{node: d.ingestNode(rng), method: "POST", path: "/v1/metrics", token: l.token, body: gaugeAsJSON(samples), timeout: anyTimeout(rng)}
 	if version := rng.IntN(3); version > 0 {
 		op.Protocol, r.path = fmt.Sprint("remote write ", version), remoteWritePath
+		if d.cfg.LongScrapes && rng.IntN(2) == 0 {
+			samples = slices.Repeat(samples, routedSeries/history.SampleSeries)
+		}
 		r.body, r.header = standin.RemoteWrite(version, samples)
 	}
 	r.replied = func(h http.Header) {

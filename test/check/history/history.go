@@ -87,6 +87,9 @@ type Op struct {
 	// Expect is the error code that the request was built to get.
 	Expect string `json:",omitzero"`
 
+	// Called has when a restored cluster was asked, and when it answered. Sent and Returned are then those of its backup.
+	Called [2]Time `json:",omitzero"`
+
 	Batch     *Batch                           `json:",omitzero"`
 	Receipt   *oracle.Receipt                  `json:",omitzero"`
 	Where     *Where                           `json:",omitzero"`

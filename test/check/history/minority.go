@@ -6,7 +6,7 @@ import "time"
 const (
 	AlertsAfter = 5 * time.Second
 	ServedAfter = 10 * time.Second
-	// SentWithin is the limit that docs/alerts.md gives for a change of a rule that runs every second.
+	// SentWithin is the limit that docs/reference/alerts.md gives for a change of a rule that runs every second.
 	SentWithin = 6 * time.Second
 )
 

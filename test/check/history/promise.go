@@ -1,6 +1,6 @@
 package history
 
-// A Promise is one of the checks in docs/testing.md.
+// A Promise is one of the checks in docs/internals/testing.md.
 type Promise string
 
 const (

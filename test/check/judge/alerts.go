@@ -29,7 +29,7 @@ type ruleChange struct {
 	op   *history.Op
 }
 
-// alertJudge checks the promises of docs/alerts.md.
+// alertJudge checks the promises of docs/reference/alerts.md.
 type alertJudge struct {
 	*Verdict
 	steps []*history.Op

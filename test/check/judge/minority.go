@@ -90,7 +90,7 @@ func (v *Verdict) printMargins(w io.Writer) {
 	}
 }
 
-// cutOffGrace is how much longer docs/alerts.md has a node wait with a notice if it may itself be cut off.
+// cutOffGrace is how much longer docs/reference/alerts.md has a node wait with a notice if it may itself be cut off.
 const cutOffGrace = time.Minute
 
 // noticeMayBeLost reports whether a notice's end follows the healing of a cut that lasted long enough for a notice to be due.

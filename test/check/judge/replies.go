@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -67,7 +68,8 @@ func (v *Verdict) checkAnswerShape(d *dataset, op *history.Op) {
 		v.violate(history.Names, fmt.Sprintf("partial is %v, which does not fit the request, positions and missing shards", a.Partial), op)
 	}
 	// An answer that is exact for a wrong now() still leaves out the events that were asked for.
-	if !a.Now.IsZero() && op.Protocol != history.Backups && (a.Now.Before(op.Sent.Add(-agreedSlack).Time()) || a.Now.After(op.Returned.Add(agreedSlack).Time())) {
+	sent, returned := cmp.Or(op.Called[0], op.Sent), cmp.Or(op.Called[1], op.Returned)
+	if !a.Now.IsZero() && (a.Now.Before(sent.Add(-agreedSlack).Time()) || a.Now.After(returned.Add(agreedSlack).Time())) {
 		v.violate(history.Exact, fmt.Sprintf("now is %v, which is not a time during the call", a.Now), op)
 	}
 	for shard, e := range a.Expired {

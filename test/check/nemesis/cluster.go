@@ -49,6 +49,8 @@ type Config struct {
 	Mounts bool
 	// Alike treats a large cluster as a small one: every link has a proxy, and no node gives way to another.
 	Alike bool
+	// Machines has the nodes seem to be on several, as machines.go describes. It needs root.
+	Machines bool
 }
 
 // A Cluster is running processes. Its methods are for one goroutine.
@@ -57,7 +59,8 @@ type Cluster struct {
 	cfg Config
 	// nodes are the members, and all has those that were removed too, by number.
 	nodes, all []*node
-	host       string // the loopback address that they listen on
+	subnet     string // of the loopback addresses that they listen on
+	address    int    // the first machine's in it
 	port       int    // the last that was given out
 	net        *network
 	proxies    []net.Listener
@@ -67,6 +70,10 @@ type Cluster struct {
 	counters map[string]float64
 	// budget is each process's, in bytes, once it is known.
 	budget float64
+	// machines are by the number that their nodes have in their roles. loaded marks those that a fault has hit.
+	machines map[int]*machine
+	loaded   map[int]bool
+	closed   chan struct{}
 }
 
 type node struct {
@@ -86,13 +93,13 @@ type node struct {
 
 // Start formats a new cluster and starts its nodes.
 func Start(cfg Config) (*Cluster, error) {
-	c := &Cluster{cfg: cfg, net: newNetwork(), counters: map[string]float64{}, Topology: Topology{
+	c := &Cluster{cfg: cfg, net: newNetwork(), counters: map[string]float64{}, closed: make(chan struct{}), Topology: Topology{
 		Version: 1, ID: rand.Text(), Secret: rand.Text() + rand.Text(), ClusterVersion: version.Latest(), AdminToken: "sla_" + rand.Text(),
 		Shards: cfg.Shards, Replicas: cfg.Replicas, KeyWindow: Duration(cfg.KeyWindow), Hurry: cfg.Hurry, PartitionRate: cfg.PartitionRate,
 		BlobStore: cfg.BlobStore, ErasureCoding: cfg.ErasureCoding,
 	}}
-	// The nodes listen on a loopback address that nothing else uses, so no port can be taken while one is down.
-	c.host, c.port = fmt.Sprintf("127.%d.%d.%d", 2+mathrand.IntN(250), mathrand.IntN(250), 1+mathrand.IntN(250)), 10_000
+	// The nodes listen on loopback addresses that nothing else uses, so no port can be taken while one is down.
+	c.subnet, c.address, c.port = fmt.Sprintf("127.%d.%d.", 2+mathrand.IntN(250), mathrand.IntN(250)), mathrand.IntN(250), 10_000
 	if err := c.found(); err != nil {
 		c.Close()
 		return nil, err
@@ -138,8 +145,12 @@ func (c *Cluster) start(n *node) {
 	if c.crowded() && !n.stores() {
 		args = append([]string{"env", "GOMAXPROCS=2", "nice", "-n", "10"}, args...)
 	}
+	attributes := &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	if m := c.machines[n.inRole]; m != nil {
+		args, attributes.Unshareflags = m.wrap(args), syscall.CLONE_NEWNS
+	}
 	cmd := exec.Command(args[0], args[1:]...)
-	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = out, out, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = out, out, attributes
 	if err := cmd.Start(); err != nil {
 		fmt.Fprintln(out, err)
 		return
@@ -203,6 +214,7 @@ func (c *Cluster) Close() {
 		n.paused = true // not worth asking for its counters
 	}
 	c.stop(syscall.SIGKILL, c.all...)
+	close(c.closed)
 	c.net.close()
 	for _, proxy := range c.proxies {
 		proxy.Close()

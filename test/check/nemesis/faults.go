@@ -91,6 +91,14 @@ var kinds = []kind{
 	{name: "lose-coded-hosts", inject: (*strike).loseCodedHosts, damages: true, alone: true, named: true, masked: true},
 	{name: "damaged-fragments", inject: (*strike).damageFragments, damages: true, alone: true, named: true, masked: true},
 	{name: "power-cut-in-coding", inject: (*strike).cutPowerInCoding, damages: true, alone: true, named: true},
+	{name: "damaged-copies", inject: (*strike).damageEveryCopy, damages: true, alone: true, named: true},
+	{name: "starved-flood", inject: (*strike).starveInAFlood, alone: true, named: true},
+	{name: "full-host", inject: func(s *strike) func() bool {
+		return s.loadMachine(&full, "ingest_relieved", "ingest")
+	}, holds: 2, alone: true, named: true, masked: true},
+	{name: "robbed-host", inject: func(s *strike) func() bool {
+		return s.loadMachine(&robbed, "node_slow", "query", "ingest")
+	}, holds: 2, alone: true, named: true, masked: true},
 }
 
 // A strike is one fault as it is injected.
@@ -202,6 +210,20 @@ func (s *strike) pause(nodes []*node) func() bool {
 	}
 	bit := signal(syscall.SIGSTOP)
 	return func() bool { signal(syscall.SIGCONT); return bit }
+}
+
+// starveInAFlood lets the ingest nodes run only for moments while they are flooded. It took effect if they narrowed their windows, and refused batches for that.
+func (s *strike) starveInAFlood() func() bool {
+	const stopped, running, refusals = 1200 * time.Millisecond, 40 * time.Millisecond, "ingest_narrowed_refusals_total"
+	nodes, before := s.aim(s.role("ingest")...), s.sum("ingest", refusals)
+	endFlood := s.clients.FloodWrites(s.rng.Uint64())
+	for end := time.Now().Add(15 * time.Second); time.Now().Before(end); time.Sleep(running) {
+		wake := s.pause(nodes)
+		time.Sleep(stopped)
+		wake()
+	}
+	bit := s.sum("ingest", refusals) > before
+	return func() bool { return endFlood() && bit }
 }
 
 // rollingRestart restarts each node as soon as the last is ready. Of a large role it takes the first few.

@@ -64,9 +64,10 @@ func (c *Cluster) certify() error {
 	return c.loadAuthority(c.cfg.Dir)
 }
 
-func (c *Cluster) freeAddress() (address string) {
+func (c *Cluster) freeAddress(machine int) (address string) {
+	host := fmt.Sprint(c.subnet, 1+(c.address+machine)%250)
 	for c.port++; c.port < 30_000; c.port++ {
-		address = net.JoinHostPort(c.host, strconv.Itoa(c.port))
+		address = net.JoinHostPort(host, strconv.Itoa(c.port))
 		if l, err := net.Listen("tcp4", address); err == nil {
 			l.Close()
 			break
@@ -83,19 +84,25 @@ func (c *Cluster) newNode(role string, inRole int, joins bool) (*node, error) {
 			serial++
 		}
 	}
-	name := fmt.Sprint(role, "-", serial)
+	name, machine := fmt.Sprint(role, "-", serial), 0
+	if c.cfg.Machines {
+		machine = inRole
+		if err := c.addMachine(machine); err != nil {
+			return nil, err
+		}
+	}
 	n := &node{number: len(c.all), inRole: inRole, hasProxies: c.cfg.Alike || inRole < proxiedPerRole, Member: Member{
-		Name: name, Role: role, Host: name, HTTP: c.freeAddress(), Dir: filepath.Join(c.cfg.Dir, name), Joins: joins,
+		Name: name, Role: role, Host: name, HTTP: c.freeAddress(machine), Dir: filepath.Join(c.cfg.Dir, name), Joins: joins,
 	}}
 	if role == "query" {
-		n.Postgres = c.freeAddress()
+		n.Postgres = c.freeAddress(machine)
 	}
 	if n.hasDisk() || role == "ingest" {
 		proxy, err := net.Listen("tcp4", ":0")
 		if err != nil {
 			return nil, err
 		}
-		c.proxies, n.RPCListen, n.RPC = append(c.proxies, proxy), c.freeAddress(), proxy.Addr().String()
+		c.proxies, n.RPCListen, n.RPC = append(c.proxies, proxy), c.freeAddress(machine), proxy.Addr().String()
 		go c.net.serve(proxy, known(n.number), n.RPCListen)
 	}
 	c.all = append(c.all, n)

@@ -12,7 +12,7 @@ import (
 	"time"
 )
 
-// This file plays the operator of docs/operations.md, "Add, drain and replace nodes".
+// This file plays the operator of docs/operations/cluster.md, "Add, drain and replace nodes".
 
 // A step is one thing that the operator does or waits for. It is repeated until it succeeds.
 type step func() error

@@ -9,7 +9,7 @@ import (
 	"time"
 )
 
-// This file plays the operator of docs/recovery.md, "When logs wait for an operator".
+// This file plays the operator of docs/operations/recovery.md, "When logs wait for an operator".
 
 // vouching runs the command that must never give up an acknowledged write. It succeeds once every log serves.
 func (s *strike) vouching() error {

@@ -155,7 +155,7 @@ func order(rng *rand.Rand, chosen []kind) []int {
 }
 
 // onTopOf returns the kinds that may be added to a first. With one of a log's three replicas dead for good,
-// a second that restarts at once is meant to wait for an operator (docs/log.md), so none is restarted then.
+// a second that restarts at once is meant to wait for an operator (docs/internals/log.md), so none is restarted then.
 func onTopOf(first kind, chosen []kind) []kind {
 	return slices.DeleteFunc(slices.Clone(chosen), func(k kind) bool {
 		return k.alone || k.damages || first.name == "replace-dead-log" && strings.HasPrefix(k.name, "kill")

@@ -10,7 +10,7 @@ import (
 	"time"
 )
 
-// These are the histories of docs/time.md: tries that take effect late, and clocks that are wrong.
+// These are the histories of docs/internals/time.md: tries that take effect late, and clocks that are wrong.
 
 // victim picks an ingest node, unless there is no other to repeat its calls on.
 func (s *strike) victim() []*node {

@@ -34,7 +34,7 @@ spec:
           env:
             - {name: POD, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
           ports:
-            # /metrics on this port needs a token (docs/access.md). The probes need none.
+            # /metrics on this port needs a token (docs/operations/access.md). The probes need none.
             - {name: http, containerPort: 7400}
           # Not /readyz: with full disks no host is ready, and clients must still read, and drop data.
           readinessProbe:

@@ -58,6 +58,12 @@ func (c *Capacity) PacesBuilds(now time.Time) bool {
 // IsCrowd reports whether a tenant with so many jobs on a node has more than a few dashboards opening. Builds then cost far less than scans.
 func IsCrowd(jobs int) bool { return jobs > coldPanels }
 
+// SparesBuilds reports whether a large panel should join a node's builds, rather than come in instalments. Those have its rows read
+// twice, which builds that are short of processors would wait for.
+func SparesBuilds(waiting, running int, at Moment) bool {
+	return waiting > 0 || running > 0 && at.CPU >= Busy
+}
+
 // MayTake reports whether a query that is about to be refused is worth offering a view all the same.
 func (c *Capacity) MayTake(plan *sql.Plan, now time.Time) bool {
 	return slides(plan, mediumWindow) && !slides(plan, shortWindow) && !c.isLimited(now)

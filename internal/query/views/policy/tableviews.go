@@ -11,18 +11,46 @@ import (
 )
 
 // A busy dataset's summaries leave each query millions of new rows in a thousand blocks, and have a table for each shard and minute. So its
-// sets keep the same tables as views. That costs about as much as the views of a hundred panels, and those panels then need none (journal/table-views.md).
+// sets may keep the same tables as views. That costs more than the views of a hundred panels, and so pays only while people keep
+// opening new ones (journal/table-views.md).
 
 const (
-	// tableReach takes in a window of an hour.
-	tableReach = 62 * value.Minute
+	// A table's pane has its deleted rows beside it, and those must leave memory within the hour. tableReach leaves time to drop the pane.
+	tableReach = 56 * value.Minute
 	// MaxTableViews bounds a set's. Those of the learned tables come first.
 	MaxTableViews = 16
 	// TableCheckEvery is how often a set's queries have it look which tables it should keep.
 	TableCheckEvery = time.Second
+	// A new panel counts for half after each demandHalfLife. Table views stay until there are keptShare times fewer than began them.
+	demandHalfLife, keptShare = 5 * time.Minute, 8
 )
 
-// KeepsTables reports whether a set should have table views, given the RecentRows of its shards and how many the dataset has. A query waits for them all.
+// TableDemand counts the new panels that summaries have lately served in a set.
+type TableDemand struct {
+	panels float64
+	at     time.Time
+}
+
+func (d TableDemand) asOf(now time.Time) float64 {
+	return d.panels * math.Exp2(-now.Sub(d.at).Seconds()/demandHalfLife.Seconds())
+}
+
+// Note takes in a query's first run, in a set whose queries began to come at a time. Those that come at first are new only to this node.
+func (d *TableDemand) Note(v *View, askedSince, now time.Time) {
+	if v.Summarized && now.Sub(askedSince) > ResumeWithin {
+		*d = TableDemand{d.asOf(now) + 1, now}
+	}
+}
+
+// WantsTables reports whether a set has demand enough to keep the table views that it has, or else to begin some. That takes spare processors too.
+func (z *Limits) WantsTables(d TableDemand, hasSome bool, at Moment) bool {
+	if hasSome {
+		return d.asOf(at.Now) >= z.tablePanels/keptShare
+	}
+	return z.tablePanels == 0 || d.asOf(at.Now) >= z.tablePanels && at.CPU == Idle
+}
+
+// KeepsTables reports whether a set is busy enough for table views, given the RecentRows of its shards and how many the dataset has. A query waits for them all.
 func (z *Limits) KeepsTables(recent int64, shards, ofShards int) bool {
 	return recent*int64(max(ofShards, shards)) >= z.tableRows*int64(shards)
 }

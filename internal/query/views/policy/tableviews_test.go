@@ -28,3 +28,37 @@ func TestAWideDatasetHasTableViewsByTheRateOfAllOfItsShards(t *testing.T) {
 		t.Error("a group of shards was judged by its own rows")
 	}
 }
+
+func TestTableViewsAreKeptOnlyWhileNewPanelsKeepComing(t *testing.T) {
+	z, began := Normal(), time.Now()
+	var d TableDemand
+	at := Moment{Now: began}
+	open := func(after time.Duration, panels int, served bool) {
+		at.Now = at.Now.Add(after)
+		for range panels {
+			d.Note(&View{Summarized: served}, began, at.Now)
+		}
+	}
+	open(time.Second, 200, true)
+	if z.WantsTables(d, false, at) {
+		t.Error("they began for the panels that came first after a restart")
+	}
+	open(2*time.Minute, 200, false)
+	open(0, 12, true)
+	if z.WantsTables(d, false, at) {
+		t.Error("they began for one dashboard, or for panels that no table serves")
+	}
+	open(time.Minute, 12, true)
+	open(time.Minute, 12, true)
+	if busy := (Moment{Now: at.Now, CPU: Busy}); !z.WantsTables(d, false, at) || z.WantsTables(d, false, busy) || !z.WantsTables(d, true, busy) {
+		t.Error("after three dashboards they should begin if processors are spare, and then stay")
+	}
+	open(10*time.Minute, 0, true)
+	if !z.WantsTables(d, true, at) {
+		t.Error("they ended in a short pause")
+	}
+	open(10*time.Minute, 0, true)
+	if z.WantsTables(d, true, at) {
+		t.Error("they outlasted their use")
+	}
+}

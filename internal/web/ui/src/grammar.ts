@@ -1,4 +1,4 @@
-// The language of the search box, which docs/page.md describes.
+// The language of the search box, which docs/reference/page.md describes.
 //
 //   any  = all {"OR" all}
 //   all  = one {["AND"] one}

@@ -1,4 +1,4 @@
-// Alert rules, as docs/alerts.md describes them.
+// Alert rules, as docs/reference/alerts.md describes them.
 import {APIError, call} from './api';
 import {saveOver, storedRule, type Revised} from './saved';
 import {groupingsOf, type Search} from './search';
@@ -7,13 +7,19 @@ import type {Value} from './values';
 
 export type Labels = Record<string, string>;
 
+/** A rule refers to a named target by its name alone. */
 export interface Target {
-  type: string;
+  name?: string;
+  type?: string;
   url?: string;
   routing_key?: string;
 }
 
 export const targetTypes = ['webhook', 'alertmanager', 'slack', 'pagerduty'];
+
+export async function listTargets(signal: AbortSignal): Promise<string[]> {
+  return (await call<{targets: {name: string}[]}>('targets', {signal})).targets.map(({name}) => name);
+}
 
 export interface Rule {
   name: string;

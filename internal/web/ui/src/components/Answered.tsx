@@ -1,5 +1,6 @@
 import type {ComponentChildren} from 'preact';
 import {now} from '../api';
+import type {Earlier} from '../earlier';
 import {useHasPassed, type Coverage, type Covered, type Loaded} from '../hooks';
 import {formatRecent, formatSecond} from '../time';
 import {clip, figure} from '../values';
@@ -60,18 +61,18 @@ export function Await<T>({loaded, selfDated, children}: AwaitProps<T>) {
   );
 }
 
-interface Props<T> {
-  loaded: Loaded<Covered<T>>;
+interface Props<T, E> {
+  loaded: Loaded<Covered<T, E>>;
   /** Leaves out the line that says that the answer is complete. */
   quiet?: boolean;
-  children: (data: T, coverage: Coverage) => ComponentChildren;
+  children: (data: T, coverage: Coverage, earlier?: Earlier<E>) => ComponentChildren;
 }
 
 /** Answered is the only way in which the results of queries reach the screen. */
-export function Answered<T>({loaded, quiet, children}: Props<T>) {
+export function Answered<T, E>({loaded, quiet, children}: Props<T, E>) {
   return (
     <Await loaded={loaded} selfDated={!quiet}>
-      {({data, coverage}, isCurrent) => (
+      {({data, coverage, compared}, isCurrent) => (
         <div class={coverage.partial ? 'answer partial' : 'answer'}>
           {coverage.partial && (
             <p class="notice warn" role="alert">
@@ -86,7 +87,10 @@ export function Answered<T>({loaded, quiet, children}: Props<T>) {
           {coverage.warnings.map((warning) => (
             <p class="notice warn">{clip(warning, 500)}</p>
           ))}
-          {children(data, coverage)}
+          {children(data, coverage, compared?.earlier)}
+          {compared?.notes.map((note) => (
+            <NotCompared text={note} />
+          ))}
           {!quiet && coverage.since === undefined && <Footnote {...{coverage, isCurrent}} />}
         </div>
       )}
@@ -106,6 +110,9 @@ function Footnote({coverage, isCurrent}: {coverage: Coverage; isCurrent: boolean
     </p>
   );
 }
+
+/** NotCompared says what a panel's comparison lacks. */
+export const NotCompared = ({text}: {text: string}) => <p class="summary uncompared">{clip(text, 500)}</p>;
 
 /** Unfiltered names the variables whose choices a panel does not follow. */
 export function Unfiltered({fields}: {fields: string[]}) {

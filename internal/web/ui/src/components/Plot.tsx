@@ -29,6 +29,8 @@ interface Props extends PlotProps {
   seriesKey: string;
   yRange(min: number, max: number): [number, number];
   yLabel?(value: number): string;
+  /** The room for those labels, in pixels. */
+  yWidth?: number;
   /** The distances that ticks may have. */
   ySteps?: number[];
   dragsY?: boolean;
@@ -97,7 +99,7 @@ function draggedBox(plot: uPlot, {period, dragsY}: Props): Box {
 }
 
 export function Plot(props: Props) {
-  const {height = 200, data, seriesKey} = props;
+  const {height = 200, yWidth = 48, data, seriesKey} = props;
   const element = useRef<HTMLDivElement>(null);
   const instance = useRef<uPlot | null>(null);
   const latest = useRef(props);
@@ -139,7 +141,7 @@ export function Plot(props: Props) {
         },
         {
           ...axis,
-          size: 48,
+          size: yWidth,
           space: 24,
           ...(props.ySteps && {incrs: props.ySteps}),
           grid: {stroke: () => themeColor('grid'), width: 1},
@@ -168,7 +170,7 @@ export function Plot(props: Props) {
     <div class="plot" role="img" aria-label="Chart over time">
       <div ref={element} />
       {tooltip && (
-        <div class={cursor.isRight ? 'tooltip right' : 'tooltip'} style={{left: `${cursor.left + 48}px`}}>
+        <div class={cursor.isRight ? 'tooltip right' : 'tooltip'} style={{left: `${cursor.left + yWidth}px`}}>
           {tooltip}
         </div>
       )}

@@ -1,15 +1,20 @@
 import uPlot from 'uplot';
-import type {Filter} from '../search';
+import {axisOf, format, knownUnits, type Display} from '../display';
+import {describeValues, type Filter} from '../search';
 import {formatTime} from '../time';
-import {figure, label} from '../values';
+import type {Numeric} from '../values';
 import {FilterButtons, type OnFilter} from './controls';
 import {knownUntil, Plot, themeColor, type PlotProps} from './Plot';
+
+export type Points = (Numeric | null)[];
 
 export interface Series {
   name: string;
   color: string;
   /** One for each time. null is a gap: no value, or none that is known. */
-  values: (number | null)[];
+  values: Points;
+  /** The earlier period's values, each at the time that it is compared with. */
+  earlier?: Points;
   /** One for each field that the series is of. */
   filters?: Filter[];
 }
@@ -23,32 +28,59 @@ interface Props extends PlotProps {
   series: Series[];
   /** Draws stacked bars in place of lines. */
   stacked?: boolean;
-
+  display?: Display;
+  /** Names the earlier period, if the series have one. */
+  earlierName?: string;
   threshold?: number;
   onFilter?: OnFilter;
 }
 
+/** A Line is what is drawn of a series. */
+interface Line {
+  color: string;
+  values: (number | null)[];
+  isEarlier?: boolean;
+}
+
+const numbersOf = (points: Points) => points.map((value) => (value === null ? null : Number(value)));
+
 /** stack gives the running totals, highest first, so that each bar is painted over the taller one. */
-function stack(series: Series[]): Series[] {
+function stack(lines: Line[]): Line[] {
   const totals: number[] = [];
-  const stacked = series.map((s) => {
-    const values = s.values.map((value, i) => {
+  const stacked = lines.map((line) => {
+    const values = line.values.map((value, i) => {
       totals[i] = (totals[i] ?? 0) + (value ?? 0);
       return value ? totals[i] : null;
     });
-    return {...s, values};
+    return {...line, values};
   });
   return stacked.reverse();
 }
 
-function styleOf(color: string, {stacked, coverage}: Props): uPlot.Series {
-  if (stacked)
+/** linesOf gives stacked bars one line for the earlier period: that of their total. */
+function linesOf({series, stacked, times}: Props): Line[] {
+  const present = series.map(({color, values}) => ({color, values: numbersOf(values)}));
+  const earlier = series.flatMap(({color, earlier}) => (earlier ? {color, values: numbersOf(earlier), isEarlier: true} : []));
+  if (!stacked) return [...earlier, ...present];
+  const totalAt = (i: number) => (earlier[0].values[i] === null ? null : earlier.reduce((sum, {values}) => sum + values[i]!, 0));
+  const total = earlier.length > 0 ? [{color: '', values: times.map((_, i) => totalAt(i)), isEarlier: true}] : [];
+  return [...stack(present), ...total];
+}
+
+function styleOf({color, isEarlier}: Line, {stacked, coverage}: Props): uPlot.Series {
+  if (stacked && !isEarlier)
     return {fill: color, width: 0, points: {show: false}, paths: uPlot.paths.bars!({size: [1, Infinity], gap: 1, align: 1})};
   // A value between two gaps has no line, so it gets a dot.
   const isolated = (plot: uPlot, index: number) => {
     const values = plot.data[index];
     return [...values.keys()].filter((i) => values[i] != null && values[i - 1] == null && values[i + 1] == null);
   };
+  if (isEarlier) {
+    const stroke = () => (stacked ? themeColor('text') : `${color}aa`);
+    // Over bars, a value holds for its whole bucket.
+    const paths = stacked ? {paths: uPlot.paths.stepped!({align: 1})} : {};
+    return {stroke, width: 1.2, dash: [2, 3], ...paths, points: {show: false, filter: isolated, size: 5, stroke}};
+  }
   return {
     stroke: color,
     width: 1.6,
@@ -58,9 +90,10 @@ function styleOf(color: string, {stacked, coverage}: Props): uPlot.Series {
 }
 
 export function TimeChart(props: Props) {
-  const {times, series, stacked, coverage, threshold, period, onFilter} = props;
+  const {times, series, stacked, coverage, threshold, period, display, earlierName, onFilter} = props;
   const partial = coverage?.partial;
-  const drawn = stacked ? stack(series) : series;
+  const drawn = linesOf(props);
+  const textOf = (value: Numeric | null) => (value === null ? (partial ? 'unknown' : '–') : format(value, display));
   const yRange = (min: number, max: number): [number, number] => {
     const [low, high] = [Math.min(0, min, threshold ?? 0), Math.max(0, max, threshold ?? 0)];
     return [1.08 * low, 1.08 * high || 1];
@@ -78,13 +111,15 @@ export function TimeChart(props: Props) {
       <>
         <b>{formatTime(times[i])}</b>
         {(partial || isCut) && <i>{partial ? 'partial answer' : 'this bucket is not whole'}</i>}
-        {series.map(({name, color, values}) => (
+        {series.map(({name, color, values, earlier}) => (
           <div class="row">
             <span class="swatch" style={{background: color}} />
             <span class="grow clip">{name}</span>
-            {values[i] === null ? (partial ? 'unknown' : '–') : figure(values[i])}
+            {textOf(values[i])}
+            {earlier && <span class="earlier">({textOf(earlier[i])})</span>}
           </div>
         ))}
+        {earlierName && <small>In brackets: {earlierName}</small>}
       </>
     );
   };
@@ -93,8 +128,9 @@ export function TimeChart(props: Props) {
       <Plot
         {...props}
         data={[times, ...drawn.map((s) => s.values)]}
-        series={drawn.map((s) => styleOf(s.color, props))}
-        seriesKey={[stacked, partial, ...drawn.map((s) => s.color)].join()}
+        series={drawn.map((s) => styleOf(s, props))}
+        seriesKey={[stacked, partial, earlierName, display?.unit, ...drawn.map((s) => s.color)].join()}
+        {...axisOf(display)}
         hasLines={!stacked}
         yRange={yRange}
         paint={paint}
@@ -107,13 +143,20 @@ export function TimeChart(props: Props) {
             {filters?.map((filter) => (
               <>
                 <span class="clip" title={filter.field}>
-                  {label(filter.value)}
+                  {describeValues(filter)}
                 </span>
                 <FilterButtons filter={filter} onFilter={onFilter} />
               </>
             )) ?? <span class="clip">{name}</span>}
           </li>
         ))}
+        {earlierName && (
+          <li class="muted">
+            <span class="swatch dotted" />
+            {stacked && series.length > 1 ? `all, ${earlierName}` : earlierName}
+          </li>
+        )}
+        {display?.unit && !knownUnits.includes(display.unit) && <li class="muted">in {display.unit}</li>}
       </ul>
     </>
   );

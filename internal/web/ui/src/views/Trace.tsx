@@ -1,4 +1,4 @@
-// A trace as a waterfall, with its logs. Spans have the fields that docs/otlp.md lists.
+// A trace as a waterfall, with its logs. Spans have the fields that docs/reference/otlp.md lists.
 import {useState} from 'preact/hooks';
 import {listDatasets} from '../api';
 import {Answered, Failure, Nothing} from '../components/Answered';
