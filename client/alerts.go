@@ -39,6 +39,14 @@ type Rule struct {
 	PutWarnings []string `json:"-" yaml:"-"`
 }
 
+// Target has the type "webhook", "alertmanager", "slack" or "pagerduty".
+type Target struct {
+	Type string `json:"type"`
+	URL  string `json:"url,omitempty"`
+	// RoutingKey is PagerDuty's, for which URL is optional.
+	RoutingKey string `json:"routing_key,omitempty" yaml:"routing_key"`
+}
+
 // RuleStatus is a rule and how it stands.
 type RuleStatus struct {
 	Rule
@@ -96,9 +104,6 @@ type Change struct {
 	URL string `json:"url,omitempty"`
 }
 
-// dryRun makes a PUT only check.
-const dryRun = "?dry_run=true"
-
 func rulePath(name string) string      { return "/v1/alerts/" + url.PathEscape(name) }
 func dashboardPath(name string) string { return "/v1/dashboards/" + url.PathEscape(name) }
 
@@ -109,20 +114,7 @@ func (c *Client) PutRule(ctx context.Context, rule Rule) (Rule, error) {
 
 // CheckRule returns what PutRule would, and saves nothing.
 func (c *Client) CheckRule(ctx context.Context, rule Rule) (Rule, error) {
-	return c.putRule(ctx, rule, dryRun)
-}
-
-// RuleWindows checks a rule, and returns how far back it reads each dataset on which it has a lower bound of time.
-func (c *Client) RuleWindows(ctx context.Context, rule Rule) (map[string]time.Duration, error) {
-	var reply struct{ Windows map[string]string }
-	err := c.callJSON(ctx, call{method: http.MethodPut, path: rulePath(rule.Name) + dryRun, extraTime: 30 * time.Second}, rule, &reply)
-	windows := map[string]time.Duration{}
-	for dataset, text := range reply.Windows {
-		if err == nil {
-			windows[dataset], err = time.ParseDuration(text)
-		}
-	}
-	return windows, err
+	return c.putRule(ctx, rule, "?dry_run=true")
 }
 
 func (c *Client) putRule(ctx context.Context, rule Rule, parameters string) (Rule, error) {
@@ -164,11 +156,6 @@ func (c *Client) DeleteRule(ctx context.Context, name string) error {
 // PutDashboard saves a JSON object under a name.
 func (c *Client) PutDashboard(ctx context.Context, name string, document json.RawMessage) error {
 	return c.callJSON(ctx, call{method: http.MethodPut, path: dashboardPath(name)}, document, nil)
-}
-
-// CheckDashboard returns the error that PutDashboard would, and saves nothing.
-func (c *Client) CheckDashboard(ctx context.Context, name string, document json.RawMessage) error {
-	return c.callJSON(ctx, call{method: http.MethodPut, path: dashboardPath(name) + dryRun}, document, nil)
 }
 
 // Dashboard returns a saved dashboard.

@@ -192,15 +192,15 @@ type Settings struct {
 	Retention string `json:"retention,omitempty"`
 	Autoscale *bool  `json:"autoscale,omitempty"`
 	// EraseWithin is how long deleted events may stay on the disks, such as "168h".
-	EraseWithin string `json:"erase_within,omitempty" yaml:"erase_within"`
+	EraseWithin string `json:"erase_within,omitempty"`
 	// EqualRequests is "refuse" or "keep", for a shipper's request that may or may not be the retry of one with the same bytes.
-	EqualRequests string `json:"equal_requests,omitempty" yaml:"equal_requests"`
+	EqualRequests string `json:"equal_requests,omitempty"`
 	// Derived has names and their SQL expressions. In a change it replaces them all.
 	Derived *map[string]string `json:"derived,omitempty"`
 	// Weight is the field that says how many times each event counts. In a change, "" ends that.
 	Weight *string `json:"weight,omitempty"`
 	// Warning is only in replies. It says why a setting gains nothing.
-	Warning string `json:"-" yaml:"-"`
+	Warning string `json:"-"`
 }
 
 // Dataset describes a dataset.
@@ -221,20 +221,15 @@ type Field struct {
 
 // Configure creates a dataset if need be, and returns its settings once they are in force.
 func (c *Client) Configure(ctx context.Context, dataset string, change Settings) (Settings, error) {
-	return c.putSettings(ctx, datasetPath(dataset), change)
+	return c.putSettings(ctx, dataset, change)
 }
 
-// CheckSettings returns what Configure would, and changes nothing.
-func (c *Client) CheckSettings(ctx context.Context, dataset string, change Settings) (Settings, error) {
-	return c.putSettings(ctx, datasetPath(dataset)+dryRun, change)
-}
-
-func (c *Client) putSettings(ctx context.Context, path string, request any) (Settings, error) {
+func (c *Client) putSettings(ctx context.Context, dataset string, request any) (Settings, error) {
 	var reply struct {
 		Settings
 		Warning string `json:"warning"`
 	}
-	err := c.callJSON(ctx, call{method: http.MethodPut, path: path, extraTime: time.Minute}, request, &reply)
+	err := c.callJSON(ctx, call{method: http.MethodPut, path: datasetPath(dataset), extraTime: time.Minute}, request, &reply)
 	reply.Settings.Warning = reply.Warning
 	return reply.Settings, err
 }
@@ -245,7 +240,7 @@ func (c *Client) Reconfigure(ctx context.Context, dataset string, change Setting
 		Settings
 		Create bool `json:"create"`
 	}{Settings: change}
-	return c.putSettings(ctx, datasetPath(dataset), request)
+	return c.putSettings(ctx, dataset, request)
 }
 
 // Describe returns a dataset's settings, fields and size.

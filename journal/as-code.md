@@ -1,5 +1,7 @@
 # Named targets and `shardlog apply`
 
+**These features are not in the product.** They are in commit 36845d6e, and the next commit took them out, since the round that followed was for bugs. The hashes below are of commits that never landed.
+
 ## The problem
 
 A trial as a team's monitoring stack found that each rule repeated its targets and their secrets, that dashboards had no command, and that Slack showed `40.73898626243486499`. Commits 4589da1c and 0cce58df answer that. `keep_firing_for` was there already ([Rules in PromQL](promql-rules.md)).

@@ -1,5 +1,7 @@
 # Comparing a panel with an earlier period, and the bytes of each field
 
+**These features are not in the product.** They are in commit 36845d6e, and the next commit took them out, since the round that followed was for bugs. The hashes below are of commits that never landed.
+
 Users' trials found that last week's line needed a `UNION`, that figures had no units, and that nothing said which fields cost most.
 
 ## A comparison is a second query

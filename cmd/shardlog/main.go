@@ -38,7 +38,6 @@ type commands struct {
 	Delete  cli.Delete  `cmd:"" group:"Use it" help:"Count the events that match a condition, and delete them."`
 	Dataset cli.Dataset `cmd:"" group:"Use it" help:"List, show, set up and drop datasets."`
 	Alert   cli.Alert   `cmd:"" group:"Use it" help:"Apply, test and watch alert rules."`
-	Apply   cli.Apply   `cmd:"" group:"Use it" help:"Put rules, targets, dashboards and datasets' settings from a folder of YAML files."`
 	Silence cli.Silence `cmd:"" group:"Use it" help:"Keep some alerts from being sent for a while."`
 	Export  cli.Export  `cmd:"" group:"Use it" help:"Write a dataset's events to a Parquet file."`
 

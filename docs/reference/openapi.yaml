@@ -114,26 +114,6 @@ paths:
                   missed: {$ref: "#/components/schemas/Count"}
                   warnings: {type: array, items: {type: string}}
         default: {$ref: "#/components/responses/Error"}
-  /v1/datasets/{dataset}/sizes:
-    get:
-      operationId: getSizes
-      summary: The bytes that each field takes in the live blocks (query)
-      parameters: [{$ref: "#/components/parameters/dataset"}]
-      responses:
-        "200":
-          description: The fields, largest first
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [blocks, bytes, blocks_read, fields, other_bytes]
-                properties:
-                  blocks: {type: integer}
-                  bytes: {type: integer}
-                  blocks_read: {type: integer, description: "If it is less than blocks, the fields' bytes are estimates"}
-                  fields: {type: array, items: {type: object, required: [name, bytes], properties: {name: {type: string}, bytes: {type: integer}}}}
-                  other_bytes: {type: integer, description: "The rest of bytes: headers, indexes of words, the marks of ids, and fields that the dataset does not list"}
-        default: {$ref: "#/components/responses/Error"}
   /v1/datasets/{dataset}/deletes:
     get:
       operationId: listDeletes
@@ -289,7 +269,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     put:
       operationId: configureDataset
-      parameters: [{$ref: "#/components/parameters/key"}, {$ref: "#/components/parameters/dryRun"}]
+      parameters: [{$ref: "#/components/parameters/key"}]
       summary: Create a dataset, or change the settings that are given (manage)
       requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/Settings"}}}}
       responses:
@@ -441,7 +421,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     put:
       operationId: putRule
-      parameters: [{$ref: "#/components/parameters/key"}, {$ref: "#/components/parameters/ifRevision"}, {$ref: "#/components/parameters/dryRun"}]
+      parameters: [{$ref: "#/components/parameters/key"}, {$ref: "#/components/parameters/ifRevision"}, {name: dry_run, in: query, description: Check it and save nothing, schema: {type: boolean}}]
       summary: Run a rule's query once, and create or replace the rule (edit)
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Rule"}}}}
       responses: *rule
@@ -456,30 +436,6 @@ paths:
           description: The changes
           content: {application/json: {schema: {type: object, required: [changes], properties: {changes: {type: array, items: {$ref: "#/components/schemas/Change"}}}}}}
         default: {$ref: "#/components/responses/Error"}
-  /v1/targets:
-    get:
-      operationId: listTargets
-      summary: List the named targets (query)
-      responses:
-        "200":
-          description: The targets, by name
-          content: {application/json: {schema: {type: object, required: [targets], properties: {targets: {type: array, items: {$ref: "#/components/schemas/Target"}}}}}}
-        default: {$ref: "#/components/responses/Error"}
-  /v1/targets/{name}:
-    parameters: [{name: name, in: path, required: true, schema: {$ref: "#/components/schemas/RuleName"}}]
-    get:
-      operationId: getTarget
-      summary: A named target, and the rules that notify it (query)
-      responses: &target
-        "200": {description: The target, content: {application/json: {schema: {$ref: "#/components/schemas/Target"}}}}
-        default: {$ref: "#/components/responses/Error"}
-    put:
-      operationId: putTarget
-      parameters: [{$ref: "#/components/parameters/key"}, {$ref: "#/components/parameters/ifRevision"}, {$ref: "#/components/parameters/dryRun"}]
-      summary: Create or replace a named target, for all the rules that notify it (edit)
-      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Target"}}}}
-      responses: *target
-    delete: {operationId: deleteTarget, parameters: [{$ref: "#/components/parameters/key"}, {$ref: "#/components/parameters/ifRevision"}], summary: Delete a named target that no rule notifies (edit), responses: *done}
   /v1/silences:
     get:
       operationId: listSilences
@@ -529,8 +485,8 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     put:
       operationId: putDashboard
-      parameters: [{$ref: "#/components/parameters/key"}, {$ref: "#/components/parameters/ifRevision"}, {$ref: "#/components/parameters/dryRun"}]
-      summary: Keep a JSON object as a dashboard, unless a panel or a variable has an unknown key, or a panel a bad unit or decimals or compare (edit)
+      parameters: [{$ref: "#/components/parameters/key"}, {$ref: "#/components/parameters/ifRevision"}]
+      summary: Keep a JSON object as a dashboard, unless a panel or a variable has an unknown key (edit)
       requestBody: {required: true, content: {application/json: {schema: {type: object}}}}
       responses: *done
     delete: {operationId: deleteDashboard, parameters: [{$ref: "#/components/parameters/key"}, {$ref: "#/components/parameters/ifRevision"}], summary: Delete a dashboard (edit), responses: *done}
@@ -560,7 +516,7 @@ paths:
                         position: {type: integer}
                         time: {type: string, format: date-time}
                         action: {type: string, enum: [put_tenant, drop_tenant, create_token, revoke_token, set_node, set_zones, finalize_upgrade, confirm_time, put_dataset, delete_events, replace_events, drop_dataset,
-                          sign_in, put_group, drop_group, put_rule, delete_rule, put_silence, delete_silence, put_dashboard, delete_dashboard, put_target, delete_target]}
+                          sign_in, put_group, drop_group, put_rule, delete_rule, put_silence, delete_silence, put_dashboard, delete_dashboard]}
                         shard: {type: integer, description: "The log that position is in, unless that is the control log"}
                         subject: {type: string, description: The tenant or the node}
                         detail: {type: string}
@@ -821,7 +777,6 @@ components:
     dataset: {name: dataset, in: path, required: true, schema: {$ref: "#/components/schemas/DatasetName"}}
     tenant: {name: tenant, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
     rule: {name: rule, in: path, required: true, schema: {$ref: "#/components/schemas/RuleName"}}
-    dryRun: {name: dry_run, in: query, description: Check it and save nothing, schema: {type: boolean}}
     ifRevision:
       name: Shardlog-If-Revision
       in: header
@@ -917,16 +872,6 @@ components:
     RuleName: {type: string, pattern: "^[A-Za-z0-9_][A-Za-z0-9_.-]{0,127}$"}
     Labels: {type: object, additionalProperties: {type: string}}
     Values: {type: object, additionalProperties: {type: number}}
-    Target:
-      type: object
-      description: In a rule it has either only the name of a named target, or a type and no name. Replies have placeholders for its secrets. Sent back unchanged it keeps them
-      properties:
-        name: {$ref: "#/components/schemas/RuleName"}
-        type: {type: string, enum: [webhook, alertmanager, slack, pagerduty]}
-        url: {type: string, description: Optional only for pagerduty}
-        routing_key: {type: string, description: Only for pagerduty}
-        headers: {type: object, additionalProperties: {type: string}, maxProperties: 32, description: Only for webhook}
-        rules: {type: array, readOnly: true, items: {type: string}, description: "In the GET of a named target, the rules that notify it"}
     Rule:
       type: object
       description: It has either sql or promql. The read-only properties come only from GET, except that the reply to a PUT has its warnings
@@ -947,13 +892,22 @@ components:
         annotations: {$ref: "#/components/schemas/Labels"}
         paused: {type: boolean, default: false}
         formerly_read: {type: array, readOnly: true, items: {type: string}, description: Datasets that only its earlier definitions read}
-        notify: {type: array, maxItems: 16, items: {$ref: "#/components/schemas/Target"}}
+        notify:
+          type: array
+          maxItems: 16
+          items:
+            type: object
+            required: [type]
+            description: Replies have placeholders for its secrets. Sent back unchanged it keeps them
+            properties:
+              type: {type: string, enum: [webhook, alertmanager, slack, pagerduty]}
+              url: {type: string, description: Optional only for pagerduty}
+              routing_key: {type: string, description: Only for pagerduty}
         state: {type: string, readOnly: true, enum: [ok, pending, firing, unknown, paused]}
         error: {type: string, readOnly: true, description: Why the rule is unknown}
         evaluated_at: {type: string, format: date-time, nullable: true, readOnly: true}
         positions: {type: object, readOnly: true, additionalProperties: {$ref: "#/components/schemas/Count"}}
         warnings: {type: array, readOnly: true, items: {type: string}}
-        windows: {type: object, readOnly: true, additionalProperties: {type: string}, description: "In a dry run, how far back the query reads each dataset"}
         alerts:
           type: array
           readOnly: true
@@ -961,7 +915,7 @@ components:
             type: object
             properties: {labels: {$ref: "#/components/schemas/Labels"}, values: {$ref: "#/components/schemas/Values"}, state: {type: string, enum: [pending, firing]}, since: {$ref: "#/components/schemas/Time"}, silenced: {type: boolean}}
         alerts_omitted: {type: integer, readOnly: true, description: "In a list of rules, the number of alerts that there was no room for. Ask for the rule itself."}
-        undelivered: {type: array, readOnly: true, items: {type: object, properties: {name: {type: string}, type: {type: string}, url: {type: string}, routing_key: {type: string}, headers: {$ref: "#/components/schemas/Labels"}, changes: {type: integer}, error: {type: string}}}}
+        undelivered: {type: array, readOnly: true, items: {type: object, properties: {type: {type: string}, url: {type: string}, routing_key: {type: string}, changes: {type: integer}, error: {type: string}}}}
     Silence:
       type: object
       required: [match, until]
@@ -1103,7 +1057,6 @@ components:
         stored_bytes: {$ref: "#/components/schemas/Count"}
         partitions_used: {$ref: "#/components/schemas/Count"}
         alert_queries_per_minute: {$ref: "#/components/schemas/Count"}
-        alert_targets: {$ref: "#/components/schemas/Count"}
         query_series: {$ref: "#/components/schemas/Count"}
         query_samples: {$ref: "#/components/schemas/Count"}
         remembered_keys: {$ref: "#/components/schemas/Count"}

@@ -187,7 +187,7 @@ func (s *Store) visibleRules(ctx context.Context, by control.Grant) (visible map
 func (s *Store) eachRule(ctx context.Context, tenant shard.TenantID, visit func(*rules.Rule)) error {
 	for after, more := logtypes.Position(0), true; more; {
 		q := rules.AskRules{Tenant: tenant, After: after}
-		if _, err := askRulesPage(ctx, boundedLog{s.Log}, s.Layout.Directory(tenant), &q); err != nil {
+		if _, err := s.ask(ctx, tenant, &q); err != nil {
 			return err
 		}
 		for _, rule := range q.Rules {

@@ -39,8 +39,7 @@ type contact struct {
 	TenantName, Definition string
 	Now, DefinedAt         logtypes.Time
 	Seq                    uint64
-	NextOutage             uint64          `json:",omitempty"`
-	Listed                 []rules.Listing `json:",omitempty"`
+	NextOutage             uint64 `json:",omitempty"`
 }
 
 // contactsOf leaves out the rules that have nobody to tell, or have told them.
@@ -48,7 +47,7 @@ func contactsOf(all []*rules.Rule) (listed []contact) {
 	for _, rule := range all {
 		if d := definitionOf(rule); len(d.Notify) > 0 && !d.Paused && (rule.Error == "" || rule.IsUnknownWithheld()) {
 			d.SQL, d.FormerSources = "", nil
-			listed = append(listed, contact{rule.ID, rule.TenantName, string(encode(d)), rule.Now, rule.DefinedAt, rule.Seq, rule.NextOutage, rule.Listed})
+			listed = append(listed, contact{rule.ID, rule.TenantName, string(encode(d)), rule.Now, rule.DefinedAt, rule.Seq, rule.NextOutage})
 		}
 	}
 	return listed
@@ -125,13 +124,7 @@ func (d *directory) fallBackOn(c contacts) {
 	for _, r := range c.Rules {
 		rule := rules.Rule{ID: r.ID, TenantName: r.TenantName, Definition: r.Definition, Now: r.Now, DefinedAt: r.DefinedAt}
 		rule.Seq, rule.NextOutage = r.Seq, r.NextOutage
-		addresses := new(definitionOf(&rule)).addresses()
-		for _, l := range r.Listed {
-			if !slices.Contains(addresses, l.Address) {
-				addresses = append(addresses, l.Address)
-			}
-		}
-		for _, address := range addresses {
+		for _, address := range new(definitionOf(&rule)).addresses() {
 			rule.Targets = append(rule.Targets, rules.Target{Address: address, Delivered: r.Seq})
 		}
 		q.Rules, q.Tenants = append(q.Rules, rule), append(q.Tenants, r.ID.Tenant)

@@ -34,10 +34,9 @@ const (
 
 	maxLabelBytes      = 4 << 10
 	maxAnnotationBytes = 16 << 10
+	maxTargets         = 16
+	maxURLBytes        = 4 << 10
 )
-
-// MaxTargets is how many a rule may list.
-const MaxTargets = 16
 
 // Definition is a rule as its owner writes it.
 type Definition struct {
@@ -74,9 +73,20 @@ type Definition struct {
 	FormerSources []string `json:"former_sources,omitempty"`
 	// Warnings are only in the reply to a PUT. In a request they are ignored.
 	Warnings []string `json:"warnings,omitempty"`
-	// Windows are like that, in the reply to a dry run. They say how far back the query reads each dataset, if it has a bound.
-	Windows map[string]string `json:"windows,omitempty"`
 }
+
+// Target is where a rule's changes go.
+type Target struct {
+	Type string `json:"type"`
+	URL  string `json:"url,omitempty"`
+	// RoutingKey is PagerDuty's, for which URL is optional.
+	RoutingKey string `json:"routing_key,omitempty"`
+}
+
+var routingKeyPattern = regexp.MustCompile(`^[!-~]{1,255}$`)
+
+// VariablePattern matches ${NAME} in a target, which the command reads from its environment.
+var VariablePattern = regexp.MustCompile(`\$\{[A-Za-z_]\w*\}`)
 
 var namePattern = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9_.-]{0,127}$`)
 
@@ -121,8 +131,8 @@ func (d Definition) normalized(name string) (Definition, error) {
 		return refuse(`"labels" may be %d bytes at most`, maxLabelBytes)
 	case len(encodeObject(d.Annotations)) > maxAnnotationBytes:
 		return refuse(`"annotations" may be %d bytes at most`, maxAnnotationBytes)
-	case len(d.Notify) > MaxTargets:
-		return refuse("a rule may notify %d targets at most", MaxTargets)
+	case len(d.Notify) > maxTargets:
+		return refuse("a rule may notify %d targets at most", maxTargets)
 	}
 	if err := d.checkTemplates(); err != nil {
 		return Definition{}, err
@@ -136,11 +146,19 @@ func (d Definition) normalized(name string) (Definition, error) {
 		return Definition{}, err
 	}
 	for _, target := range d.Notify {
-		target, err := target.normalized()
-		if err != nil {
-			return Definition{}, err
-		}
-		if !slices.Contains(out.Notify, target) {
+		switch {
+		case !slices.Contains(notify.Types, target.Type):
+			return refuse(`a target's "type" must be one of %q`, notify.Types)
+		case target.Type == notify.PagerDuty && !routingKeyPattern.MatchString(target.RoutingKey):
+			return refuse(`a target of type %q needs a "routing_key": the integration's key, without spaces`, target.Type)
+		case target.Type != notify.PagerDuty && target.RoutingKey != "":
+			return refuse(`only a target of type %q has a "routing_key"`, notify.PagerDuty)
+		case VariablePattern.MatchString(target.URL + " " + target.RoutingKey):
+			return refuse("a target has a variable such as ${NAME}, which the cluster does not expand: " +
+				"give its value, or use 'shardlog alert apply'")
+		case len(target.URL) > maxURLBytes:
+			return refuse(`a target's "url" may be %d bytes at most`, maxURLBytes)
+		case !slices.Contains(out.Notify, target):
 			out.Notify = append(out.Notify, target)
 		}
 	}
@@ -162,8 +180,6 @@ func (d *Definition) checkAtV3() error {
 	switch {
 	case d.PromQL != "" || d.KeepFiringFor != "" || d.Limit != 0:
 		return apierr.New(apierr.Conflict, `until 'shardlog upgrade finalize', a rule can't have "promql", "keep_firing_for" or "limit"`)
-	case slices.ContainsFunc(d.Notify, func(t Target) bool { return t.Name != "" || t.Headers != "" }):
-		return apierr.New(apierr.Conflict, `until 'shardlog upgrade finalize', a rule's target can't have "name" or "headers"`)
 	case d.hasTemplates():
 		return apierr.New(apierr.Conflict,
 			"until 'shardlog upgrade finalize', labels take no templates, and annotations only $labels.NAME, $values.NAME and $value")
@@ -180,24 +196,12 @@ func (d *Definition) load() uint64 {
 	return uint64((time.Hour + every - 1) / every)
 }
 
-// addresses returns those that are the rule's own.
-func (d *Definition) addresses() (addresses []rules.Address) {
+func (d *Definition) addresses() []rules.Address {
+	var addresses []rules.Address
 	for _, target := range d.Notify {
-		if target.Name == "" {
-			addresses = append(addresses, target.address())
-		}
+		addresses = append(addresses, rules.Address(target))
 	}
 	return addresses
-}
-
-// targetNames returns the named targets that the rule lists.
-func (d *Definition) targetNames() (names []string) {
-	for _, target := range d.Notify {
-		if target.Name != "" {
-			names = append(names, target.Name)
-		}
-	}
-	return names
 }
 
 func orEmpty[V any](m map[string]V) map[string]V {

@@ -11,6 +11,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/place"
 	"github.com/lanternwatch/shardlog/internal/rules"
+	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
 const (
@@ -277,7 +278,7 @@ func (d *directory) pollPage(ctx context.Context) (more bool, err error) {
 
 	began := time.Now()
 	stuck := time.AfterFunc(pollTimeout, d.noteUnreadable) // a call that is stuck may not return at its deadline
-	position, err := askRulesPage(ctx, e.cfg.Log, d.shard, &q)
+	position, err := shard.AskRules(ctx, e.cfg.Log, d.shard, &q)
 	if err == nil && term != nil && q.Count > 0 {
 		_, err = e.clock.Now(ctx) // no rule's timers start by a guess
 	}

@@ -344,7 +344,7 @@ func (e *Evaluator) handleTry(ctx context.Context, request tryRequest) (tryReply
 	if err != nil {
 		return tryReply{Refusal: apierr.From(err)}, ctx.Err()
 	}
-	return tryReply{Warnings: slices.Concat(answer.Warnings, windowWarnings(answer, s.every)), Windows: windowLengths(answer)}, nil
+	return tryReply{Warnings: slices.Concat(answer.Warnings, windowWarnings(answer, s.every))}, nil
 }
 
 func (e *Evaluator) query(ctx context.Context, tenant control.Tenant, s *schedule, at round, timeout time.Duration) (*query.Answer, error) {

@@ -179,20 +179,19 @@ type tryRequest struct {
 // tryReply has the query's error, if it failed.
 type tryReply struct {
 	Refusal  *apierr.Error
-	Warnings []string          `json:",omitempty"`
-	Windows  map[string]string `json:",omitempty"`
+	Warnings []string `json:",omitempty"`
 }
 
-// try has a query node run a rule's query once, and returns its reply or its error.
-func (p *Peers) try(ctx context.Context, s logtypes.Shard, request tryRequest) (tryReply, error) {
+// try has a query node run a rule's query once, and returns its warnings or its error.
+func (p *Peers) try(ctx context.Context, s logtypes.Shard, request tryRequest) (warnings []string, err error) {
 	reply, err := firstReply[tryReply](ctx, p, s, hedgeAfter, methodTry, request)
 	switch {
 	case err != nil:
-		return tryReply{}, apierr.New(apierr.Unavailable, "no query node could run the rule's query: %v", err)
+		return nil, apierr.New(apierr.Unavailable, "no query node could run the rule's query: %v", err)
 	case reply.Refusal != nil:
-		return tryReply{}, reply.Refusal
+		return nil, reply.Refusal
 	}
-	return reply, nil
+	return reply.Warnings, nil
 }
 
 // announce tells a shard's readers that its rules have changed, without waiting for them.

@@ -1,7 +1,6 @@
 package alert
 
 import (
-	"context"
 	"maps"
 	"slices"
 
@@ -19,18 +18,6 @@ type reading struct {
 	tenants  []shard.TenantID
 	rules    map[rules.ID]*rules.Rule
 	silences map[shard.TenantID]rules.Silences
-}
-
-// askRulesPage asks for a page that the next can follow by position alone: it has all the rules that its last record has touched.
-func askRulesPage(ctx context.Context, log shard.Inspector, directory logtypes.Shard, q *rules.AskRules) (logtypes.Position, error) {
-	position, err := shard.AskRules(ctx, log, directory, q)
-	for err == nil && q.IsCut {
-		last := q.Rules[len(q.Rules)-1]
-		rest := rules.AskRules{Tenant: last.ID.Tenant, After: last.Touched, Rest: last.ID.Name}
-		_, err = shard.AskRules(ctx, log, directory, &rest)
-		q.Rules, q.IsCut = append(q.Rules, rest.Rules...), rest.IsCut
-	}
-	return position, err
 }
 
 // add takes in a page, and returns the rules that have gone.

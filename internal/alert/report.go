@@ -137,7 +137,7 @@ func (s *Store) reports(ctx context.Context, by control.Grant, wanted rules.ID) 
 		reports[i].Definition = s.redacted(id, report.Definition)
 		reports[i].Undelivered = nil
 		for _, backlog := range report.Undelivered {
-			if by.Datasets == nil || backlog.Name != "" || slices.Contains(report.Notify, backlog.Target) { // a removed one may be a hidden namesake's
+			if by.Datasets == nil || slices.Contains(report.Notify, backlog.Target) { // a removed one may be a hidden namesake's
 				backlog.Target = s.redactedTarget(id, backlog.Target)
 				reports[i].Undelivered = append(reports[i].Undelivered, backlog)
 			}
@@ -225,7 +225,7 @@ func (r *runner) report() (report Report, exists bool) {
 	}
 	report = newReport(rule, r.latest, unknown)
 	for i, backlog := range report.Undelivered {
-		if s := r.senders[backlog.address()]; s != nil {
+		if s := r.senders[rules.Address(backlog.Target)]; s != nil {
 			report.Undelivered[i].Error = s.problem
 		}
 	}
@@ -268,7 +268,7 @@ func newReport(rule *rules.Rule, latest *wholeAnswer, unknown string) Report {
 	report.Positions, report.Warnings = notify.PositionsByShard(latest.positions), latest.warnings
 	for _, target := range rule.Targets {
 		if changes := rule.Undelivered(target) + uint64(len(target.Resolves)); changes > 0 {
-			report.Undelivered = append(report.Undelivered, Backlog{Target: targetAt(rule.NameOf(target.Address), target.Address), Changes: changes})
+			report.Undelivered = append(report.Undelivered, Backlog{Target: Target(target.Address), Changes: changes})
 		}
 	}
 	return report

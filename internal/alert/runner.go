@@ -165,8 +165,6 @@ func (r *runner) adopt(rule *rules.Rule) {
 	}
 	if old == nil || old.Defined != rule.Defined {
 		r.redefine()
-	} else if slices.ContainsFunc(rule.Targets, func(t rules.Target) bool { return t.Added > old.Touched }) {
-		r.due.Reset(0) // a named target has changed, and is told of what holds at the next answer
 	}
 	if rule.Error != "" || !r.schedule.runs() {
 		r.setUnrecorded(false)

@@ -11,7 +11,7 @@ import (
 )
 
 func (s *Store) redactedTarget(id rules.ID, target Target) Target {
-	return targetAt(target.Name, s.Redactor.Address(fmt.Sprint(id), target.address()))
+	return Target(s.Redactor.Address(fmt.Sprint(id), rules.Address(target)))
 }
 
 // redacted returns a definition as replies have it.
@@ -26,7 +26,7 @@ func (s *Store) redacted(id rules.ID, d Definition) Definition {
 // withSecrets undoes redacted, for a definition that is put back. Only a whole target that the
 // rule has now is recognised. Otherwise a secret could be sent to another host, and read there.
 func (s *Store) withSecrets(ctx context.Context, id rules.ID, d Definition) (Definition, error) {
-	isRedacted := func(t Target) bool { return notify.IsRedacted(t.secretText()) }
+	isRedacted := func(t Target) bool { return notify.IsRedacted(t.URL) || notify.IsRedacted(t.RoutingKey) }
 	if !slices.ContainsFunc(d.Notify, isRedacted) {
 		return d, nil
 	}
@@ -35,8 +35,12 @@ func (s *Store) withSecrets(ctx context.Context, id rules.ID, d Definition) (Def
 		return Definition{}, err
 	}
 	whole := map[Target]Target{}
-	for _, t := range definitionOf(q.Rule).Notify {
-		whole[s.redactedTarget(id, t)] = t
+	if q.Rule != nil {
+		for _, t := range q.Rule.Targets {
+			if !t.Removed {
+				whole[s.redactedTarget(id, Target(t.Address))] = Target(t.Address)
+			}
+		}
 	}
 	d.Notify = slices.Clone(d.Notify)
 	for i, target := range d.Notify {
@@ -46,7 +50,7 @@ func (s *Store) withSecrets(ctx context.Context, id rules.ID, d Definition) (Def
 			if err := checkRevision(ctx, "rule", ruleRevision(q.Rule)); err != nil {
 				return Definition{}, err
 			}
-			return Definition{}, apierr.New(apierr.BadRequest, "target %d has a redacted secret, and is not one that this rule has now: give its whole URL, key and headers", i+1)
+			return Definition{}, apierr.New(apierr.BadRequest, "target %d has a redacted secret, and is not one that this rule has now: give its whole URL and key", i+1)
 		}
 	}
 	return d, nil

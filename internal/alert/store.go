@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -29,7 +28,7 @@ const (
 	writeTimeout = 10 * time.Second
 )
 
-// Store reads and writes rules, named targets, silences and dashboards for the API. Every error from its methods
+// Store reads and writes rules, silences and dashboards for the API. Every error from its methods
 // is fit for the client.
 type Store struct {
 	Log    log.Log
@@ -123,9 +122,6 @@ func (s *Store) write(ctx context.Context, by control.Grant, call shard.Call, mi
 		return apierr.New(apierr.Unavailable, "the change may not have been saved, so send it again: %v", err)
 	}
 	record, err := next(ctx)
-	if isDryRun(ctx) {
-		return err
-	}
 	if err == nil {
 		err = s.Charge(tenant) // also if there is nothing to change, since the call is remembered
 	}
@@ -199,8 +195,7 @@ func (s *Store) PutRule(ctx context.Context, by control.Grant, name string, d De
 		return Definition{}, tooLarge
 	}
 	if dryRun {
-		tried, err := s.try(ctx, by, id, d)
-		reply.Warnings, reply.Windows = tried.Warnings, tried.Windows
+		reply.Warnings, err = s.try(ctx, by, id, d)
 		if err == nil {
 			_, err = s.replacement(ctx, by, id, d, shard.Call{})
 		}
@@ -213,8 +208,7 @@ func (s *Store) PutRule(ctx context.Context, by control.Grant, name string, d De
 	if tooLarge != nil { // which must not refuse a repeat, and must void an earlier try
 		return reply, s.write(ctx, by, call, nil, func(context.Context) (shard.Record, error) { return nil, tooLarge })
 	}
-	tried, err := s.try(ctx, by, id, d)
-	reply.Warnings = tried.Warnings
+	reply.Warnings, err = s.try(ctx, by, id, d)
 	if err != nil {
 		return reply, s.unlessMade(ctx, tenant.ID, call, err) // an earlier try may have been saved while the query still ran
 	}
@@ -244,23 +238,22 @@ func (s *Store) checked(ctx context.Context, id rules.ID, d Definition) (Definit
 }
 
 // try runs a definition's query, and returns what its owner should know. That of a paused one is only read.
-func (s *Store) try(ctx context.Context, by control.Grant, id rules.ID, d Definition) (tried tryReply, err error) {
+func (s *Store) try(ctx context.Context, by control.Grant, id rules.ID, d Definition) (warnings []string, err error) {
 	if !d.Paused {
-		tried, err = s.Peers.try(ctx, s.Layout.Directory(id.Tenant), tryRequest{by.Tenant, by.Datasets, string(encode(d))})
+		warnings, err = s.Peers.try(ctx, s.Layout.Directory(id.Tenant), tryRequest{by.Tenant, by.Datasets, string(encode(d))})
 	} else if d.PromQL != "" {
 		err = s.CheckPromQL(d.PromQL)
 	} else if _, unreadable := parse.Query(d.SQL); unreadable != nil {
 		err = apierr.New(apierr.BadQuery, "%v", unreadable)
 	}
 	if err == nil && !d.existsFor(by.Datasets) { // a run need not reach all of them
-		return tried, apierr.New(apierr.Forbidden, "the rule reads %q, and the token is limited to %q", d.reads(), by.Datasets)
+		return nil, apierr.New(apierr.Forbidden, "the rule reads %q, and the token is limited to %q", d.reads(), by.Datasets)
 	}
 	if err != nil {
-		return tried, err
+		return nil, err
 	}
 	silenced, err := s.silenceWarnings(ctx, by, id.Name, d)
-	tried.Warnings = append(tried.Warnings, silenced...)
-	return tried, err
+	return append(warnings, silenced...), err
 }
 
 // definitionOf returns nothing if there is no rule, or this build can't read it.
@@ -291,13 +284,9 @@ func (s *Store) replacement(ctx context.Context, by control.Grant, id rules.ID, 
 	if err := checkRevision(ctx, "rule", ruleRevision(q.Rule)); err != nil {
 		return nil, err
 	}
-	named, err := s.namedAddresses(ctx, id.Tenant, d.targetNames())
-	if err != nil {
-		return nil, s.unlessMade(ctx, id.Tenant, call, err)
-	}
-	record := &rules.PutRule{Rule: id, TenantName: by.Tenant.Name, Seen: seen, Definition: stored, Addresses: d.addresses(), Named: d.targetNames(), Load: d.load()}
+	record := &rules.PutRule{Rule: id, TenantName: by.Tenant.Name, Seen: seen, Definition: stored, Addresses: d.addresses(), Load: d.load()}
 	record.KeepsEnds, record.TellsTargets = true, s.ClusterVersion() >= version.V4
-	err = checkUsage(by.Tenant.Limits, &q, record, named...)
+	err = checkUsage(by.Tenant.Limits, &q, record)
 	if err == nil && old.Paused && !d.Paused {
 		record.Resumed, err = s.now(ctx)
 	}
@@ -312,8 +301,8 @@ func (s *Store) replacement(ctx context.Context, by control.Grant, id rules.ID, 
 }
 
 // checkUsage refuses a definition that would raise the tenant's usage past a limit.
-func checkUsage(limits quota.Limits, before *rules.AskRule, record *rules.PutRule, named ...rules.Address) error {
-	if !before.Rule.HasRoomFor(slices.Concat(record.Addresses, named)) {
+func checkUsage(limits quota.Limits, before *rules.AskRule, record *rules.PutRule) error {
+	if !before.Rule.HasRoomFor(record.Addresses) {
 		return apierr.New(apierr.QuotaExceeded, "the rule has %d targets, with the removed ones that are still owed changes or repeats, and no room for the new ones: "+
 			"wait for those, or give it another name", len(before.Rule.Targets))
 	}

@@ -18,14 +18,6 @@ func windowLength(w query.Window, answer *query.Answer) time.Duration {
 	return w.Length(answer.Now).Round(time.Millisecond)
 }
 
-func windowLengths(answer *query.Answer) map[string]string {
-	lengths := map[string]string{}
-	for dataset, w := range answer.Windows {
-		lengths[dataset] = duration.Format(max(0, windowLength(w, answer)))
-	}
-	return lengths
-}
-
 // checkWindows refuses a rule whose window is longer than its dataset's retention.
 func checkWindows(answer *query.Answer) error {
 	for _, dataset := range slices.Sorted(maps.Keys(answer.Windows)) {

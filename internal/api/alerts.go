@@ -1,7 +1,6 @@
 package api
 
 import (
-	"cmp"
 	"context"
 	"net/http"
 	"sync"
@@ -19,10 +18,6 @@ func (s *server) routeAlertWrites() {
 	s.handleGrant("PUT /v1/alerts/{rule}", access.Edit, s.putRule)
 	s.handleGrant("DELETE /v1/alerts/{rule}", access.Edit, func(r *http.Request, g control.Grant) (any, error) {
 		return done{}, s.Alerts.DeleteRule(ifRevision(r), g, r.PathValue("rule"))
-	})
-	s.handleGrant("PUT /v1/targets/{name}", access.Edit, s.putTarget)
-	s.handleGrant("DELETE /v1/targets/{name}", access.Edit, func(r *http.Request, g control.Grant) (any, error) {
-		return done{}, s.Alerts.DeleteTarget(ifRevision(r), g, r.PathValue("name"))
 	})
 	s.handleGrant("PUT /v1/silences/{name}", access.Edit, func(r *http.Request, g control.Grant) (any, error) {
 		var silence alert.Silence
@@ -45,29 +40,11 @@ func (s *server) putRule(r *http.Request, g control.Grant) (any, error) {
 	if err := readJSON(r, &definition); err != nil {
 		return nil, err
 	}
-	dryRun, err := isDryRun(r)
-	if err != nil {
-		return nil, err
+	dryRun := r.URL.Query().Get("dry_run")
+	if r.URL.Query().Has("dry_run") && dryRun != "true" && dryRun != "false" {
+		return nil, apierr.New(apierr.BadRequest, "dry_run must be true or false")
 	}
-	return s.Alerts.PutRule(ifRevision(r), g, r.PathValue("rule"), definition, dryRun)
-}
-
-// putContext is ifRevision for a put that may be a dry run.
-func putContext(r *http.Request) (context.Context, error) {
-	dryRun, err := isDryRun(r)
-	if dryRun {
-		return alert.DryRun(ifRevision(r)), nil
-	}
-	return ifRevision(r), err
-}
-
-func (s *server) putTarget(r *http.Request, g control.Grant) (any, error) {
-	var body alert.NamedTarget
-	ctx, err := putContext(r)
-	if err := cmp.Or(err, readJSON(r, &body)); err != nil {
-		return nil, err
-	}
-	return s.Alerts.PutTarget(ctx, g, r.PathValue("name"), body.Target)
+	return s.Alerts.PutRule(ifRevision(r), g, r.PathValue("rule"), definition, dryRun == "true")
 }
 
 func (s *server) putDashboard(r *http.Request, g control.Grant) (any, error) {
@@ -75,11 +52,7 @@ func (s *server) putDashboard(r *http.Request, g control.Grant) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	ctx, err := putContext(r)
-	if err != nil {
-		return nil, err
-	}
-	return done{}, s.Alerts.PutDashboard(ctx, g, r.PathValue("name"), document)
+	return done{}, s.Alerts.PutDashboard(ifRevision(r), g, r.PathValue("name"), document)
 }
 
 func (s *server) routeAlertReads() {
@@ -96,14 +69,6 @@ func (s *server) routeAlertReads() {
 		changes, err := s.Alerts.History(r.Context(), g, r.PathValue("rule"))
 		return map[string]any{"changes": changes}, err
 	}))
-	s.handleGrant("GET /v1/targets", access.Query, limiter.limit(1, func(r *http.Request, g control.Grant) (any, error) {
-		targets, err := s.Alerts.Targets(r.Context(), g)
-		return map[string]any{"targets": targets}, err
-	}))
-	s.handleGrant("GET /v1/targets/{name}", access.Query, func(r *http.Request, g control.Grant) (any, error) {
-		target, err := s.Alerts.Target(r.Context(), g, r.PathValue("name"))
-		return revised{target, target.Revision}, err
-	})
 	s.handleGrant("GET /v1/silences", access.Query, func(r *http.Request, g control.Grant) (any, error) {
 		silences, err := s.Alerts.Silences(r.Context(), g)
 		return map[string]any{"silences": silences}, err

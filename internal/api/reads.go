@@ -25,7 +25,6 @@ type Reads interface {
 	prom.Store
 	Query(context.Context, query.Tenant, query.Request) (*query.Answer, error)
 	Describe(ctx context.Context, tenant query.Tenant, dataset string) (*query.Description, error)
-	Sizes(ctx context.Context, tenant query.Tenant, dataset string) (*query.Sizes, error)
 	Datasets(context.Context, query.Tenant) ([]string, error)
 	Queries(context.Context, query.Tenant) (query.QueryList, error)
 	Cancel(ctx context.Context, tenant query.Tenant, id string) error
@@ -48,7 +47,6 @@ func (s *server) routeReads() {
 	s.handleGrant("POST "+exportPath, access.Query, s.export)
 	s.handleGrant(tailRoute, access.Query, s.tail)
 	s.handleGrant("GET /v1/datasets/{dataset}", access.Query, s.describe)
-	s.handleGrant("GET /v1/datasets/{dataset}/sizes", access.Query, s.sizes)
 	s.handleGrant("GET /v1/datasets/{dataset}/deletes", access.Manage, s.listDeletes)
 	s.handleGrant("GET /v1/queries", access.Query, s.listQueries)
 	s.handleGrant("DELETE /v1/queries/{id}", access.Query, s.cancelQuery)

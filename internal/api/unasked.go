@@ -21,21 +21,9 @@ var parametersOf = map[string][]string{
 	"DELETE /v1/cluster/nodes/{node}":         {"force"},
 	"GET /v1/node/control":                    {"after"},
 	"PUT /v1/alerts/{rule}":                   {"dry_run"},
-	"PUT /v1/targets/{name}":                  {"dry_run"},
-	"PUT /v1/dashboards/{name}":               {"dry_run"},
-	configureRoute:                            {"dry_run"},
 	"DELETE /v1/tenants/{tenant}/tokens/{id}": {"with_made"},
 	"GET " + sourcePath:                       {"started"},
 	"GET /v1/audit":                           {"subject"},
-}
-
-// isDryRun reports whether a PUT is only to be checked.
-func isDryRun(r *http.Request) (bool, error) {
-	word := r.URL.Query().Get("dry_run")
-	if r.URL.Query().Has("dry_run") && word != "true" && word != "false" {
-		return false, apierr.New(apierr.BadRequest, "dry_run must be true or false")
-	}
-	return word == "true", nil
 }
 
 // takesBody reports whether a call's handler reads the body, and so checks it.

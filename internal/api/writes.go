@@ -145,11 +145,7 @@ func (s *server) configure(r *http.Request, grant control.Grant) (any, error) {
 	if err := readJSON(r, &body); err != nil {
 		return nil, shedUnread(err)
 	}
-	dryRun, err := isDryRun(r)
-	if err != nil {
-		return nil, err
-	}
-	change := dataset.Change{DryRun: dryRun, Partitions: body.Partitions, Autoscale: body.Autoscale, Derived: body.Derived, Weight: body.Weight, MustExist: body.Create != nil && !*body.Create}
+	change := dataset.Change{Partitions: body.Partitions, Autoscale: body.Autoscale, Derived: body.Derived, Weight: body.Weight, MustExist: body.Create != nil && !*body.Create}
 	if body.EraseWithin != nil {
 		bound, err := parseRetention(*body.EraseWithin)
 		if err != nil || bound == 0 {

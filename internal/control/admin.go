@@ -44,7 +44,7 @@ func (a *Admin) PutTenant(ctx context.Context, name string, limits quota.Change)
 	if err := limits.Validate(); err != nil {
 		return Tenant{}, err
 	}
-	for _, limit := range []quota.Limit{quota.QuerySeries, quota.QuerySamples, quota.AlertTargets} {
+	for _, limit := range []quota.Limit{quota.QuerySeries, quota.QuerySamples} {
 		if _, named := limits[limit]; named && a.view.ClusterVersion() < version.V4 {
 			return Tenant{}, apierr.New(apierr.Conflict, "the limit %s needs cluster version 4: run 'shardlog upgrade finalize' first", limit)
 		}

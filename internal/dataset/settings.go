@@ -28,8 +28,6 @@ type Change struct {
 	MustExist bool
 	// Caller, if set, is put in the dataset's audit trail.
 	Caller string
-	// DryRun only checks the change.
-	DryRun bool `json:"-"`
 }
 
 // sets returns the settings that the change names. Their bits are stored, and so must keep their places.
@@ -82,9 +80,6 @@ func (c *Client) Configure(ctx context.Context, id shard.DatasetID, ch Change) (
 	}
 	if err := c.checkDefinitions(ctx, id, ch); err != nil {
 		return shard.Metadata{}, err
-	}
-	if ch.DryRun {
-		return c.foresee(ctx, id, ch)
 	}
 	asked := ch
 	asked.Caller = ""

@@ -52,7 +52,6 @@ const (
 	AlertQueriesPerMinute
 	QuerySeries
 	QuerySamples
-	AlertTargets
 
 	limitCount
 )
@@ -84,7 +83,6 @@ var table = [limitCount]struct {
 	PendingDeletes:             {"pending_deletes", 8192, "deletes awaiting erasure in one dataset"},
 	PendingDeleteBytes:         {"pending_delete_bytes", 16 << 20, "bytes of conditions awaiting erasure in one shard"},
 	AlertRules:                 {"alert_rules", 2000, "alert rules"},
-	AlertTargets:               {"alert_targets", 200, "named targets"},
 	AlertsPerRule:              {"alerts_per_rule", 1000, "alerts of one rule"},
 	AlertRuleBytes:             {"alert_rule_bytes", 32 << 10, "bytes in one alert rule"},
 	AlertEvaluationsPerMinute:  {"alert_evaluations_per_minute", 120_000, "evaluations of alert rules in a minute, summed over rules"},

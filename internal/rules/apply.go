@@ -126,14 +126,7 @@ func (r *PutRule) judge(m *Machine, at Entry) Outcome {
 	if rule == nil {
 		rule = &ruleState{Rule: Rule{ID: r.Rule, Defined: t.removed, Seq: t.removedSeq, HistoryAfter: t.removedSeq}}
 	}
-	listed, exist := t.listings(r.Addresses, r.Named)
-	addresses := r.Addresses
-	if len(listed) > 0 {
-		addresses = addressesOf(listed)
-	}
-	// A named target that has changed since the writer's reading may have taken the rule's last room.
-	isCrowded := len(listed)+len(rule.Listed) > 0 && !rule.HasRoomFor(addresses)
-	if rule.Defined > r.Seen || rule.Definition == r.Definition || !exist || isCrowded {
+	if rule.Defined > r.Seen || rule.Definition == r.Definition {
 		return Stale
 	}
 	if at.Overtaken {
@@ -143,7 +136,7 @@ func (r *PutRule) judge(m *Machine, at Entry) Outcome {
 		if r.TellsTargets {
 			rule.NoteRollback(at.Position)
 		}
-		rule.TenantName, rule.Definition, rule.Load, rule.Listed = r.TenantName, r.Definition, r.Load, listed
+		rule.TenantName, rule.Definition, rule.Load = r.TenantName, r.Definition, r.Load
 		rule.Defined, rule.DefinedAt, rule.Version = at.Position, at.Time, at.Position
 		if rule.Deleted() {
 			rule.resolveAll(at, r.WithStarts)
@@ -154,8 +147,12 @@ func (r *PutRule) judge(m *Machine, at Entry) Outcome {
 			}
 			rule.Alerts[i].Lapse.Since = 0
 		}
-		if added := rule.retarget(addresses, r.KeepsEnds); r.TellsTargets {
-			rule.tell(added, at.Position)
+		added := rule.retarget(r.Addresses, r.KeepsEnds)
+		if r.TellsTargets && len(added) > 0 {
+			for _, address := range added {
+				rule.target(address).Added = at.Position
+			}
+			rule.markUntold(at.Position)
 		}
 	})
 	t.audit(at, RuleObject, r.Rule.Name, r.Definition == "")

@@ -16,11 +16,10 @@ const (
 	RuleObject Object = iota
 	SilenceObject
 	DashboardObject
-	TargetObject
 	objects
 )
 
-func (o Object) String() string { return [objects]string{"rule", "silence", "dashboard", "target"}[o] }
+func (o Object) String() string { return [objects]string{"rule", "silence", "dashboard"}[o] }
 
 // AuditEntry is a change that a caller made. Its record also adds the entry, so neither exists without the other.
 type AuditEntry struct {

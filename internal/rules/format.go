@@ -33,7 +33,6 @@ const (
 	tagUnresolved     codec.Tag = 209
 	tagPurgeKeepsEnds codec.Tag = 210
 	tagKept           codec.Tag = 233
-	tagNamedTargets   codec.Tag = 234
 )
 
 func (r *PutRule) Code(c *codec.Codec, call []codec.Section) {
@@ -43,12 +42,10 @@ func (r *PutRule) Code(c *codec.Codec, call []codec.Section) {
 	c.Text(&r.Definition)
 	codec.List(c, &r.Addresses, codeAddress)
 	codec.Number(c, &r.Load)
+	c.Require(len(r.Addresses) <= maxTargets && (r.Definition != "" || len(r.Addresses) == 0))
 	resumed := codec.Optional(tagResumed, r.Resumed != 0, func(c *codec.Codec) { codec.Signed(c, &r.Resumed) })
 	c.Sections(append(call, codec.FlagSection(tagWithStarts, &r.WithStarts), resumed,
-		codec.FlagSection(tagTellsTargets, &r.TellsTargets), codec.FlagSection(tagKeepsEnds, &r.KeepsEnds),
-		codec.Optional(tagNamedTargets, len(r.Named) > 0, func(c *codec.Codec) { codec.List(c, &r.Named, (*codec.Codec).Text) }))...)
-	listed := len(r.Addresses) + len(r.Named)
-	c.Require(listed <= maxTargets && (r.Definition != "" || listed == 0))
+		codec.FlagSection(tagTellsTargets, &r.TellsTargets), codec.FlagSection(tagKeepsEnds, &r.KeepsEnds))...)
 }
 
 func (r *Evaluation) Code(c *codec.Codec, _ []codec.Section) {
@@ -104,26 +101,11 @@ func (id *ID) code(c *codec.Codec) {
 	c.Text(&id.Name)
 }
 
-// withHeaders is stored as the type of a webhook that has headers.
-const withHeaders = "webhook+headers"
-
 func codeAddress(c *codec.Codec, a *Address) {
-	stored := a.Type
-	if a.Type == Webhook && a.Headers != "" {
-		stored = withHeaders
-	}
-	c.Text(&stored)
+	c.Text(&a.Type)
 	c.Text(&a.URL)
-	switch stored {
-	case PagerDuty:
+	if a.Type == PagerDuty {
 		c.Text(&a.RoutingKey)
-	case withHeaders:
-		c.Text(&a.Headers)
-		c.Require(a.Headers != "")
-		stored = Webhook
-	}
-	if c.Decoding() {
-		a.Type = stored
 	}
 }
 
@@ -200,16 +182,13 @@ func codeRule(c *codec.Codec, r *Rule) {
 // codeAnsweredRule refuses to decode a rule that is broken.
 func codeAnsweredRule(c *codec.Codec, r *Rule) {
 	codeRule(c, r)
-	hasOutage, hasV4, hasListed := r.Outage != 0, r.hasV4Fields(), len(r.Listed) > 0
-	codeFlags(c, &r.UnknownSilenced, &hasOutage, &r.Untold, &hasV4, &hasListed)
+	hasOutage, hasV4 := r.Outage != 0, r.hasV4Fields()
+	codeFlags(c, &r.UnknownSilenced, &hasOutage, &r.Untold, &hasV4)
 	if hasOutage {
 		codec.Number(c, &r.Outage)
 	}
 	if hasV4 {
 		r.codeV4Fields(c)
-	}
-	if hasListed {
-		codeListings(c, &r.Listed)
 	}
 	c.Require(!c.Decoding() || r.check() == nil)
 }
@@ -311,7 +290,7 @@ func codeChangeSet(c *codec.Codec, s *ChangeSet) {
 	c.Require(len(s.Changes) > 0)
 }
 
-// Code encodes or decodes the state, but for SilencesAndTrails and NamedTargets.
+// Code encodes or decodes the state, but for SilencesAndTrails.
 func (m *Machine) Code(c *codec.Codec) {
 	codec.Table(c, &m.tenants, cmp.Compare, func(c *codec.Codec, id *logtypes.TenantID, t **tenantState) {
 		codec.Number(c, id)
@@ -382,18 +361,14 @@ func (t *tenantState) code(c *codec.Codec) {
 func (q *AskRules) CodeQuestion(c *codec.Codec) {
 	codec.Number(c, &q.After)
 	codec.Number(c, &q.Tenant)
-	hasRest := q.Rest != ""
-	codeFlags(c, &q.CountOnly, &hasRest)
-	if hasRest {
-		c.Text(&q.Rest)
-	}
+	c.Flag(&q.CountOnly)
 }
 
 func (q *AskRules) CodeAnswer(c *codec.Codec) {
 	codec.List(c, &q.Tenants, codec.Number)
 	codec.Number(c, &q.Count)
 	codec.List(c, &q.Rules, codeAnsweredRule)
-	codeFlags(c, &q.More, &q.IsCut)
+	c.Flag(&q.More)
 	codec.Table(c, &q.Remaining, cmp.Compare, func(c *codec.Codec, id *logtypes.TenantID, names *[]string) {
 		codec.Number(c, id)
 		codec.List(c, names, (*codec.Codec).Text)

@@ -14,15 +14,7 @@ func (m *Machine) CheckInvariants() error {
 			if err := cmp.Or(r.check(), r.checkLists()); err != nil {
 				return err
 			}
-			for _, l := range r.Listed {
-				if target := r.target(l.Address); target == nil || target.Removed || l.Name != "" && t.targets[l.Name].Address != l.Address {
-					return r.broken("it does not notify a target that it lists")
-				}
-			}
 			sums.add(r)
-		}
-		for _, target := range t.targets {
-			sums.ruleBytes += target.Size()
 		}
 		if sums.ruleBytes != t.ruleBytes || sums.usage != t.usage {
 			return fmt.Errorf("tenant %d: its totals are not those of its rules", id)

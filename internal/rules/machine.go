@@ -1,4 +1,4 @@
-// Package rules is the state machine of tenants' alert rules, named targets, silences and dashboards. It reads no clock and does no I/O.
+// Package rules is the state machine of tenants' alert rules, silences and dashboards. It reads no clock and does no I/O.
 //
 // It runs on the log of each tenant's directory shard, inside a shard.Machine, and knows nothing of datasets.
 // Its state is on the log's replicas only, so readers of the shard do not hold it and checkpoints do not

@@ -21,8 +21,6 @@ type AskRules struct {
 	Tenant logtypes.TenantID
 	// CountOnly leaves Rules, Remaining and Silences empty.
 	CountOnly bool
-	// Rest, if set, asks only for the rules that the record at After has touched, and whose names follow it.
-	Rest string
 
 	// Tenants are those that have had rules or dashboards here, and Count their rules.
 	Tenants []logtypes.TenantID
@@ -31,8 +29,6 @@ type AskRules struct {
 	// again after the last of them.
 	Rules []Rule
 	More  bool
-	// IsCut says that the page ends among the rules that one record has touched, as a PutTarget does. Ask for the Rest of those first.
-	IsCut bool
 	// Remaining has all the rules' names for each tenant that may have lost one.
 	Remaining map[logtypes.TenantID][]string
 	// Silences has all those of each tenant that has changed any.
@@ -83,25 +79,23 @@ func (q *AskRules) answer(m *Machine) {
 		if !q.CountOnly && t.silencesTouched > q.After {
 			lazymap.Put(&q.Silences, id, t.silences)
 		}
-		if q.CountOnly || t.touched <= q.After && q.Rest == "" {
+		if q.CountOnly || t.touched <= q.After {
 			continue
 		}
 		if t.removed > q.After {
 			lazymap.Put(&q.Remaining, id, slices.Sorted(maps.Keys(t.rules)))
 		}
 		for _, rule := range t.rules {
-			if q.Rest == "" && rule.Touched > q.After || q.Rest != "" && rule.Touched == q.After && rule.ID.Name > q.Rest {
+			if rule.Touched > q.After {
 				touched = append(touched, rule)
 			}
 		}
 	}
-	slices.SortFunc(touched, func(a, b *ruleState) int {
-		return cmp.Or(cmp.Compare(a.Touched, b.Touched), cmp.Compare(a.ID.Name, b.ID.Name))
-	})
+	slices.SortFunc(touched, func(a, b *ruleState) int { return cmp.Compare(a.Touched, b.Touched) })
 	var bytes uint64
-	for i, rule := range touched {
+	for _, rule := range touched {
 		if bytes >= rulePageBytes {
-			q.More, q.IsCut = true, rule.Touched == touched[i-1].Touched
+			q.More = true
 			return
 		}
 		q.Rules = append(q.Rules, rule.Rule)

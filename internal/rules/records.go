@@ -35,9 +35,6 @@ type PutRule struct {
 	KeepsEnds bool
 	// TellsTargets has the targets that it adds told of what holds: see untold.go. It takes cluster version 4.
 	TellsTargets bool
-	// Named has the named targets that it lists beside Addresses. The record is void unless they
-	// exist, and the rule has room for them. It takes cluster version 4.
-	Named []string
 }
 
 // Evaluation records an answer that changes a rule's alerts, or that the rule is unknown.
@@ -123,7 +120,7 @@ type PutDashboard struct {
 	Document string
 }
 
-// PurgeTenant forgets the rules, named targets and dashboards of a tenant that was dropped.
+// PurgeTenant forgets the rules and dashboards of a tenant that was dropped.
 //
 // Outcomes: Applied, Stale.
 type PurgeTenant struct {

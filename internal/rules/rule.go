@@ -60,8 +60,6 @@ type Rule struct {
 	HistoryAfter uint64
 	// Targets are at most maxTargets. A deleted rule has some, and all of them are Removed.
 	Targets []Target
-	// Listed is empty unless the definition lists a named target. It then has all that are not Removed: see named.go.
-	Listed []Listing
 }
 
 // Deleted reports whether the rule stays only for its deliveries and repeats.
@@ -109,12 +107,10 @@ type Address struct {
 	Type, URL string
 	// RoutingKey is stored only with the type PagerDuty.
 	RoutingKey string
-	// Headers are opaque to the machine, and are stored only with the type Webhook. They take cluster version 4.
-	Headers string `json:",omitempty"`
 }
 
-// These are types of address. The machine tells no others apart.
-const Webhook, PagerDuty = "webhook", "pagerduty"
+// PagerDuty is a type of address. The machine tells no others apart.
+const PagerDuty = "pagerduty"
 
 // Target is an address, and how far it has got through the rule's changes.
 type Target struct {

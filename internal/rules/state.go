@@ -10,10 +10,9 @@ import (
 type tenantState struct {
 	rules      map[string]*ruleState
 	dashboards map[string]Dashboard
-	targets    map[string]NamedTarget
 	// touched is the highest Touched among the rules.
 	touched logtypes.Position
-	// removed is the last record that took a rule, a silence, a named target or a dashboard away. It
+	// removed is the last record that took a rule, a silence or a dashboard away. It
 	// stands in for the Defined of every name that is absent.
 	removed logtypes.Position
 	// removedSeq is the highest Seq of a removed rule. New rules count on from it.
@@ -26,7 +25,7 @@ type tenantState struct {
 	trail        []AuditEntry
 	trailDropped uint64
 
-	// These are sums over the rules, and are not stored. The named targets count as rules' bytes.
+	// These are sums over the rules, and are not stored.
 	ruleBytes uint64
 	usage     Usage
 }
@@ -73,10 +72,6 @@ func (a Alert) size() uint64 {
 	return uint64(itemBytes + len(a.Labels) + len(a.Values) + len(a.Latest))
 }
 
-func (a Address) size() uint64 {
-	return uint64(itemBytes + len(a.URL) + len(a.RoutingKey) + len(a.Headers))
-}
-
 func (s *ChangeSet) size() uint64 {
 	size := 2*itemBytes + len(s.Positions)*positionBytes + len(s.Annotations) + len(s.Error)
 	for _, c := range s.Changes {
@@ -86,12 +81,12 @@ func (s *ChangeSet) size() uint64 {
 }
 
 func (r *ruleState) size() uint64 {
-	size := uint64(4*itemBytes+len(r.Definition)+len(r.Positions)*positionBytes) + r.changeBytes + r.endBytes + r.listedBytes()
+	size := uint64(4*itemBytes+len(r.Definition)+len(r.Positions)*positionBytes) + r.changeBytes + r.endBytes
 	for _, a := range r.Alerts {
 		size += a.size()
 	}
 	for _, t := range r.Targets {
-		size += t.Address.size() + uint64(len(t.Awaited)*awaitedBytes+len(t.Resolves)*len(DedupKey{}))
+		size += uint64(itemBytes + len(t.URL) + len(t.RoutingKey) + len(t.Awaited)*awaitedBytes + len(t.Resolves)*len(DedupKey{}))
 	}
 	return size
 }

@@ -40,14 +40,6 @@ func (r *Rule) markUntold(mark logtypes.Position) {
 	}
 }
 
-// tell has the addresses that a record has added told of what holds.
-func (r *Rule) tell(added []Address, at logtypes.Position) {
-	for _, address := range added {
-		r.target(address).Added = at
-		r.markUntold(at)
-	}
-}
-
 // NoteRollback marks what holds as untold, if the log has gone back since the rule's Version. at is any later position.
 // Each record that moves Version does this first, so a reader that does too sees what the next such record will.
 func (r *Rule) NoteRollback(at logtypes.Position) {

@@ -162,8 +162,6 @@ package shard
 //   - 209, in Delivered: The 16-byte keys of the resolves that PagerDuty is still owed.
 //   - 210, in PurgeTenant: Empty. Deleted rules stay for the repeats and resolves that they owe.
 //   - 233, in Evaluation, from version 4: The alerts that go on firing without their rows, with only their labels and lapses.
-//   - 234, in PutRule; snapshot, from version 4: The names of the named targets that it lists; for each tenant that has named
-//     targets, those, and what each of its rules lists, laid out in `rules/named.go`.
 //   - 102, in Salvage, from version 3 as are the next five: Nothing. The datasets keep their retired deletes.
 //   - 150, in Data; snapshot, from version 4: Nothing, and it says that this version is active; the position of
 //     the first record that said so. The record NoteFinalized (101) has no fields, and says the same.
@@ -266,9 +264,6 @@ package shard
 // with the mark of the targets that it is for. A set's flag 4 is tag 208. A rule's flag 8 in an answer, or 4 in section 120, is
 // followed by the mark of its being unknown, the name of its next outage, and the count of its roll calls and their answers.
 // An alert's flag 32 is followed by its lapse: the time from which keep_firing_for counts, and the time when its row was last seen.
-// A rule's flag 16 in an answer is followed by what it lists. An address of the type `webhook+headers` is a webhook's, and ends
-// with its headers. PutTarget has the sections of a PutDashboard, and is object 3 in an audit trail. The flag 2 in
-// AskRules is followed by the name after which a page goes on, and 2 in its answer says that it ends within one record's rules.
 //
 // From cluster version 4, a block of samples has 256 added to its level, wherever that is written. Its series, and its least
 // and greatest keys, then follow.

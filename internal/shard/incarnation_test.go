@@ -84,15 +84,6 @@ func (l lives) define(text string, addresses ...rules.Address) {
 	l.put(Applied, text, addresses...)
 	l.do(&rules.PutDashboard{Tenant: 7, Name: "d", Seen: l.last, Document: text})
 	l.do(l.silence(text))
-	l.do(l.target(text))
-}
-
-func (l lives) target(text string) *rules.PutTarget {
-	r := &rules.PutTarget{Tenant: 7, Name: "t", Seen: l.last}
-	if text != "" {
-		r.Address = rules.Address{Type: rules.Webhook, URL: text}
-	}
-	return r
 }
 
 func (l lives) silence(text string) *rules.PutSilence {
@@ -136,11 +127,9 @@ func (l lives) shown() string {
 	d, dashboards, silences := l.state(), &rules.AskDashboards{Tenant: 7}, &rules.AskSilences{Tenant: 7}
 	l.machines[0].rules.Answer(dashboards)
 	l.machines[0].rules.Answer(silences)
-	targets := &rules.AskTargets{Tenant: 7}
-	l.machines[0].rules.Answer(targets)
 	rule := l.read()
 	rule.Rule.Touched = 0
-	text, err := json.Marshal([]any{d.Settings, d.Route, d.Exists, d.Blocks, d.Deletes, d.ExpiredIn(d.Blocks[0]), d.Slices, d.Summaries, d.SummarySets, d.Wishes(), d.Fields, d.sourceTable().byKey, rule.Rule, rule.Changes, dashboards, silences, targets.Targets})
+	text, err := json.Marshal([]any{d.Settings, d.Route, d.Exists, d.Blocks, d.Deletes, d.ExpiredIn(d.Blocks[0]), d.Slices, d.Summaries, d.SummarySets, d.Wishes(), d.Fields, d.sourceTable().byKey, rule.Rule, rule.Changes, dashboards, silences})
 	if err != nil {
 		l.t.Fatal(err)
 	}
@@ -176,7 +165,7 @@ func (l lives) heldRecords(adopt Adopt) map[string][]any {
 		&NoteCall{Call: l.call("dataset")},
 	}, toSource...), "definitions": {
 		&rules.PutRule{Rule: l.id, Seen: l.last, Definition: "late", Addresses: []rules.Address{hook}}, &rules.PutRule{Rule: l.id, Seen: l.last},
-		&rules.PutDashboard{Tenant: 7, Name: "d", Seen: l.last}, l.silence("late"), l.silence(""), l.target("late"), l.target(""),
+		&rules.PutDashboard{Tenant: 7, Name: "d", Seen: l.last}, l.silence("late"), l.silence(""),
 		l.evaluation(`{"n":"late"}`, ""),
 		&rules.Delivered{Rule: l.id, Address: hook, Seq: seq},
 		&rules.EraseLabels{Rule: l.id, Changes: []rules.ErasedChange{{Seq: seq, Labels: "{}"}}, Within: MinEraseWithin},

@@ -87,7 +87,6 @@ var kinds = [256]kindInfo{
 	71: record[rules.ResolvesTaken](logtypes.Removes),
 	72: record[rules.SkipOutage](logtypes.Adds),
 	73: record[rules.RollCall](logtypes.Adds),
-	74: record[rules.PutTarget](logtypes.Adds),
 
 	128: question[AskMetadata](),
 	129: question[AskHandover](),
@@ -135,7 +134,6 @@ var kinds = [256]kindInfo{
 	240: question[AskSpread](),
 	178: question[rules.AskEnds](),
 	210: question[rules.AskSilences](),
-	211: question[rules.AskTargets](),
 	192: question[AskHoldings](),
 	193: question[AskReceipt](),
 	194: question[AskLacking](),
@@ -202,11 +200,9 @@ func (m *Machine) lengthensDefinitions(record []byte) bool {
 	return ok && len(r.Settings.Definitions.Derived) > len(m.catalog.lookup(r.Dataset).Settings.Definitions.Derived)
 }
 
-// removesDefinition reports whether a record deletes a rule, a dashboard, a silence or a named target. The same kinds define those.
+// removesDefinition reports whether a record deletes a rule, a dashboard or a silence. The same kinds define those.
 func removesDefinition(record []byte) bool {
-	switch kind(record[1]) {
-	case kindFor[rules.PutRule](), kindFor[rules.PutDashboard](), kindFor[rules.PutSilence](), kindFor[rules.PutTarget]():
-	default:
+	if k := kind(record[1]); k != kindFor[rules.PutRule]() && k != kindFor[rules.PutDashboard]() && k != kindFor[rules.PutSilence]() {
 		return false
 	}
 	decoded, _ := Decode(record) // it has passed Check
@@ -217,8 +213,6 @@ func removesDefinition(record []byte) bool {
 		return r.Document == ""
 	case *rules.PutSilence:
 		return r.Silence.Until == 0
-	case *rules.PutTarget:
-		return r.Deletes()
 	}
 	return false
 }

@@ -15,8 +15,6 @@ func TestFullDisksTakeTheRemovalOfADefinitionButNoNewOne(t *testing.T) {
 		&rules.PutRule{Rule: rule, Definition: "{}"}:                              logtypes.Adds,
 		&rules.PutDashboard{Tenant: 1, Name: "x"}:                                 logtypes.Removes,
 		&rules.PutDashboard{Tenant: 1, Name: "x", Document: "{}"}:                 logtypes.Adds,
-		&rules.PutTarget{Tenant: 1, Name: "x"}:                                    logtypes.Removes,
-		&rules.PutTarget{Tenant: 1, Name: "x", Address: hook}:                     logtypes.Adds,
 		&rules.PutSilence{Tenant: 1, Silence: rules.Silence{Name: "x"}}:           logtypes.Removes,
 		&rules.PutSilence{Tenant: 1, Silence: rules.Silence{Name: "x", Until: 1}}: logtypes.Adds,
 	} {

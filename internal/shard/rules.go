@@ -16,7 +16,7 @@ import (
 // Outcomes: those of its Change, and of its Call.
 type RuleRecord struct {
 	Change rules.Record
-	// Call and Caller are stored only with a PutRule, a PutSilence, a PutTarget or a PutDashboard.
+	// Call and Caller are stored only with a PutRule, a PutSilence or a PutDashboard.
 	Call Call
 	// Caller is as in an AuditEntry.
 	Caller string

@@ -162,9 +162,6 @@ func TestEvaluatorsThatDiePauseAndHaveWrongClocks(t *testing.T) {
 	me.Client = c.Client(me.token)
 	me.add("b", -1)
 	hook.await(want + ", resolved service=b")
-
-	me.must(me.DeleteRule(t.Context(), "r"))
-	namedTargetsThroughKills(t, c, me)
 }
 
 func TestARuleIsUnknownWhileItsLogIsDown(t *testing.T) {

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/lanternwatch/shardlog/client"
 	"github.com/lanternwatch/shardlog/test/harness"
@@ -44,12 +43,6 @@ func restoreToWhenAFired(t *testing.T, mutedFirst bool) {
 		}
 		return nil
 	})
-	named := newReceiver(t)
-	named.faulted.Store(true)
-	named.logLost.Store(true)
-	me.putTarget(named.guarded("kept", "secret"))
-	_, err := me.Configure(t.Context(), "held", client.Settings{Retention: "30d"})
-	me.must(err)
 	shardlog("backup", "--cluster", c.Dir, "--to", backups)
 	me.add("a", -1)
 	me.add("b", 1)
@@ -62,10 +55,10 @@ func restoreToWhenAFired(t *testing.T, mutedFirst bool) {
 		me.add("c", 1)
 		me.awaitHistory("firing service=a, (firing) service=c")
 		c.Kill()
-		c = harness.StartIn(t, dir, "--no-mute-alerts")
+		harness.StartIn(t, dir, "--no-mute-alerts")
 	} else {
 		shardlog("restore", "--from", backups, "--dir", dir)
-		c = harness.StartIn(t, dir)
+		harness.StartIn(t, dir)
 	}
 	isOpen := func(summary string) bool {
 		open, _ := me.pager.Alerts()
@@ -77,16 +70,6 @@ func restoreToWhenAFired(t *testing.T, mutedFirst bool) {
 		}
 		return nil
 	})
-
-	me.Client = c.Client(me.token)
-	me.put(client.Rule{Name: "later", SQL: "SELECT 'x' AS restored FROM d LIMIT 1", Notify: []client.Target{{Name: "kept"}}})
-	named.await("firing restored=x")
-
-	// Any new retention ends the restore's hold, also a longer one.
-	_, err = me.Send(t.Context(), "held", client.Batch{Body: fmt.Appendf(nil, `{"time": %d}`, time.Now().AddDate(0, 0, -120).Unix())})
-	me.must(err)
-	a := applier{me.tenant, c}
-	a.changesNothing(false, a.folder("datasets: [{name: held, retention: 90d}]"), "", "deletes 1 of its events")
 }
 
 // KN21.

@@ -25,7 +25,7 @@ func TestHealthyCluster(t *testing.T) {
 	for name, test := range map[string]func(*testing.T, *harness.Cluster, tenant){
 		"life": lifeOfARule, "labels": labelsAndValues, "hold": holdsFor, "unusable": unusableAnswers, "refusals": refusals,
 		"receivers": badReceivers, "dashboards": dashboards, "commands": commands, "alertmanager": realAlertmanager, "dropped": droppedTenant,
-		"join": ruleOverTwoDatasets, "backlog": fullBacklog, "secrets": secretsOfTargets, "named": namedTargets, "apply": applyingAFolder,
+		"join": ruleOverTwoDatasets, "backlog": fullBacklog, "secrets": secretsOfTargets,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

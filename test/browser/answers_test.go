@@ -49,11 +49,6 @@ func TestThePageShowsTheRightFigures(t *testing.T) {
 		"warned":      testWarningsAreShown,
 		"hour":        testASilenceOfAnyLength,
 		"forms":       testFormsAreNotLostUnasked,
-		"units":       testUnits,
-		"comparison":  testComparison,
-		"several":     testSeveralValues,
-		"around":      testEventsAround,
-		"targets":     testNamedTargets,
 		"reader":      testAReaderIsOfferedNoChanges,
 	} {
 		t.Run(name, func(t *testing.T) {

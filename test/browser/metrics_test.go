@@ -3,7 +3,6 @@ package browser
 import (
 	"encoding/json"
 	"net/http"
-	"net/url"
 	"os"
 	"strings"
 	"testing"
@@ -20,11 +19,6 @@ func TestMetrics(t *testing.T) {
 	browser := startBrowser(t)
 	c := harness.Start(t, "--shards", "4", "--query", "1", "--log", "1", "--blob", "1", "--replicas", "1")
 	browser.run("promql", func(p tab) { testPromQL(newShop(p, c, "acme")) })
-	browser.run("compared", func(p tab) {
-		p.open(c.URL)
-		p.eval("localStorage.clear()")
-		testPromQLPanels(newShop(p, c, "panels"))
-	})
 	browser.run("own", func(p tab) {
 		p.open(c.URL)
 		p.eval("localStorage.clear()")
@@ -96,37 +90,6 @@ func testPromQL(s shop) {
 	}
 	s.click("#alerts .investigate", "")
 	s.seeOnly("#below .legend", other+cart)
-}
-
-// A variable's values are text, and no patterns. A series that has ended since the earlier period is still listed.
-func testPromQLPanels(s shop) {
-	now := time.Now().Truncate(time.Hour).Add(-time.Hour)
-	var samples []standin.Sample
-	add := func(disk string, ago time.Duration, value float64) {
-		labels := map[string]string{"__name__": "used", "disk": disk}
-		samples = append(samples, standin.Sample{Labels: labels, Millis: now.Add(-ago - time.Minute).UnixMilli(), Value: value})
-	}
-	add("a.c", time.Hour, 1024)
-	add("gone", time.Hour, 5)
-	for i, disk := range []string{"a.c", "abc", `(x|\"`, "x"} {
-		add(disk, 0, float64(int(2048)<<i))
-	}
-	s.write(samples)
-	const rest = `"promql": "sum by (disk) (used{$variables})", "unit": "bytes", "compare": "1h"}`
-	s.putDashboard("d", `{"dataset": "metrics", "field": "disk"}`, `{"kind": "promql", `+rest+`, {"kind": "promql_table", `+rest)
-	s.follow(url.Values{"view": {"dashboards"}, "dashboard": {"d"}, "var.disk": {`"a.c"`, literal(`(x|\"`), `"gone"`},
-		"from": {now.Add(-10 * time.Minute).Format(time.RFC3339)}, "to": {now.Format(time.RFC3339)}}.Encode())
-	s.await(`'«' + text('.panel tbody tr').split(/\|(?={)/).sort().join(' ') + '»'`, `«{disk="(x|\\\""}8 KiB– {disk="a.c"}2 KiB1 KiB {disk="gone"}–5 B»`)
-	s.seeTooltip(0.95, `{disk="a.c"}2 KiB(1 KiB)`)
-	s.photograph("metrics-compared")
-
-	// A point may need samples from long before it, so none is compared once the query reaches expired ones.
-	before := now.Add(-65 * time.Minute).Format(time.RFC3339)
-	s.intercept("v1/query", `real().then(r => r.json()).then(a => Response.json({...a,
-		warnings: ['the window reaches past the retention of "metrics"'], expired: {0: {before: '`+before+`'}}}))`)
-	s.enter("var.disk", "")
-	s.see(".uncompared", "1h earlier: events before")
-	s.await(`'«' + all('.uncompared').length + ' ' + all('.swatch.dotted').length + '»'`, "«2 0»")
 }
 
 // scrapeOwn returns the cluster's own metrics, but for most of the counts of requests, of which there are thousands.

@@ -221,26 +221,3 @@ func testPausingKeepsTheFigures(s shop) {
 		s.t.Fatalf("the last whole answer went back from %v to %v", before.EvaluatedAt, after.EvaluatedAt)
 	}
 }
-
-func testNamedTargets(s shop) {
-	receiver := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
-	s.t.Cleanup(receiver.Close)
-	for _, name := range []string{"day", "night"} {
-		_, err := s.api.PutTarget(s.t.Context(), client.Target{Name: name, Type: "webhook", URL: receiver.URL + "/" + name})
-		s.must(err)
-	}
-	s.putRule(client.Rule{Name: "r", SQL: "SELECT 1 FROM requests WHERE false", Notify: []client.Target{{Name: "day"}}})
-	s.follow("view=alerts&rule=r")
-	s.click("button", "Edit")
-	s.await(`$('.target select')?.value`, "@day")
-	s.click("dialog button", "Add a target")
-	s.await(`all('.target').length`, "2")
-	s.enter("type", "@night")
-	s.await(`all('.target input').length`, "0")
-	s.answer(true)
-	s.click("dialog button", "Save")
-	s.see("main", "It has 2 targets")
-	if rule, err := s.api.Rule(s.t.Context(), "r"); err != nil || rule.Notify[0].Name != "day" || rule.Notify[1].Name != "night" {
-		s.t.Errorf("the rule is %+v (%v)", rule, err)
-	}
-}

@@ -60,7 +60,6 @@ var guardedCalls = map[string]guardedCall{
 	"PUT /v1/datasets/{dataset}/events":              {"manage", `[{"n": 1}, {"n": 1}]`, 403},
 	"DELETE /v1/datasets/{dataset}":                  {"manage", "", 404},
 	"POST /v1/datasets/{dataset}/deletes":            {"manage", `{"where": "true"}`, 404},
-	"GET /v1/datasets/{dataset}/sizes":               {"query", "", 404},
 	"GET /v1/datasets/{dataset}/deletes":             {"manage", "", 404},
 	"GET /v1/datasets":                               {"query", "", 200},
 	"GET /v1/datasets/{dataset}":                     {"query", "", 404},
@@ -73,10 +72,6 @@ var guardedCalls = map[string]guardedCall{
 	"GET /v1/alerts/{rule}/history":                  {"query", "", 404},
 	"PUT /v1/alerts/{rule}":                          {editing, `{"sql": "SELECT count(*) FROM shown"}`, 403},
 	"DELETE /v1/alerts/{rule}":                       {editing, "", 404},
-	"GET /v1/targets":                                {"query", "", 200},
-	"GET /v1/targets/{name}":                         {"query", "", 404},
-	"PUT /v1/targets/{name}":                         {editing, `{"type": "webhook", "url": "http://127.0.0.1:1/b"}`, 403},
-	"DELETE /v1/targets/{name}":                      {editing, "", 403},
 	"GET /v1/silences":                               {"query", "", 200},
 	"GET /v1/silences/{name}":                        {"query", "", 404},
 	"PUT /v1/silences/{name}":                        {editing, `{"match": {"alertname": "shown"}, "until": "UNTIL"}`, 403},
@@ -134,7 +129,6 @@ type team struct {
 
 func newTeam(t *testing.T, c *harness.Cluster, name string) team {
 	me := team{newTenant(t, c, name), c, name, map[string]string{}}
-	me.call("PUT", "/v1/targets/shown", `{"type": "webhook", "url": "http://127.0.0.1:1/a"}`).ok()
 	for _, d := range []string{"shown", "hidden"} {
 		me.send(d, `{"n": 1, "of_`+d+`": 1}`, "Shardlog-Source", d, "Shardlog-Offsets", "0-1").ok()
 		me.call("PUT", "/v1/datasets/"+d, `{"erase_within": "100h"}`).ok()
@@ -249,9 +243,6 @@ func (me team) checkCall(operation, token, scope string, limited bool) {
 	allowed, inside := slices.Contains(strings.Fields(call.scopes), scope), http.StatusOK
 	if operation == "DELETE /v1/queries/{id}" {
 		inside = http.StatusNotFound // none is running
-	}
-	if limited && strings.Contains(operation, "/v1/targets/") && call.scopes == editing {
-		allowed = false // a named target serves the rules on every dataset
 	}
 	if !allowed {
 		call.outside, inside = http.StatusForbidden, http.StatusForbidden

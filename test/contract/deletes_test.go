@@ -285,8 +285,6 @@ func testDeleteCommands(t *testing.T, me caller) {
 	prints("dataset create", 1, "", "dataset", "set", "dd", "--retention", "24h")
 	prints("24h", 0, "", "dataset", "set", "d", "--retention", "24h", "--no-autoscale")
 	prints("autoscale     false", 0, "", "dataset", "show", "d")
-	prints("stored  share", 0, "", "dataset", "show", "d")
-	prints(`"blocks_read":`, 0, "", "dataset", "show", "d", "--json")
 	prints("where", 0, "", "dataset", "deletes", "d")
 	prints("erase within  1h", 0, "", "dataset", "create", "e", "--erase-within", "1h")
 	prints("no dataset", 1, "", "dataset", "drop", "dd", "--yes")

@@ -130,7 +130,6 @@ func TestOpenAPIIsTrue(t *testing.T) {
 	s.try(me, "POST /v1/datasets/{dataset}/deletes", `{"where": "n = 3"}`).ok()
 	s.try(me, "POST /v1/datasets/{dataset}/deletes", `{"where": "m = 3", "force": true, "dry_run": true, "timeout": "1m"}`).ok()
 	s.try(me, "GET /v1/datasets/{dataset}/deletes", "").ok()
-	s.try(me, "GET /v1/datasets/{dataset}/sizes", "").ok()
 	s.try(me, "PUT /v1/datasets/{dataset}/events", `[{"n": 1}]`).ok()
 	s.params["source"] = "s"
 	me.send("d", "{}", "Shardlog-Source", "s", "Shardlog-Offsets", "0-1", "Shardlog-Source-Metadata", "m").ok()
@@ -150,11 +149,9 @@ func TestOpenAPIIsTrue(t *testing.T) {
 	s.try(me, "POST /v1/export", `{"dataset": "d", "where": "n = 1"}`).ok()
 	s.try(me, "PUT /v1/alerts/{rule}", `{"sql": "SELECT s, count(*) FROM d GROUP BY 1", "labels": {"a": "b"}, "annotations": {"c": "d"}, "notify": [{"type": "webhook", "url": "http://127.0.0.1:1"}]}`).ok()
 	s.try(me, "PUT /v1/silences/{name}", fmt.Sprintf(`{"match": {"a": "b"}, "until": %q, "comment": "c"}`, time.Now().Add(time.Hour).Format(time.RFC3339))).ok()
-	s.try(me, "PUT /v1/targets/{name}", `{"type": "webhook", "url": "http://127.0.0.1:1", "headers": {"X-Key": "k"}}`).ok()
 	s.try(me, "PUT /v1/dashboards/{name}", `{"panels": []}`).ok()
 	for _, operation := range []string{
 		"GET /v1/alerts/{rule}", "GET /v1/alerts", "GET /v1/alerts/{rule}/history", "DELETE /v1/alerts/{rule}",
-		"GET /v1/targets", "GET /v1/targets/{name}", "DELETE /v1/targets/{name}",
 		"GET /v1/silences", "GET /v1/silences/{name}", "DELETE /v1/silences/{name}",
 		"GET /v1/dashboards", "GET /v1/dashboards/{name}", "DELETE /v1/dashboards/{name}",
 	} {

@@ -4,8 +4,6 @@ package howto
 
 import (
 	"context"
-	"net/http"
-	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -40,10 +38,6 @@ var pages = []struct {
 	{name: "investigate.md", prints: []string{`payments +charge +1 +950`}},
 	{name: "lookup.md", prints: []string{`free +12.5`, `gold +950`}},
 	{name: "sampled.md", prints: []string{`slow = duration_ms > 500`, `cart +1`, `200 +100`, `503 +1`, `stored\s+(-+\s+)?2`}},
-	{name: "git.md", prints: []string{"no changes", "rule cart-slow would be created", "dashboard cart created", `target shop-team updated\n(.*\n){3} +-  Authorization: redacted-`, "target shop-team deleted"}},
-	{name: "slo.md", prints: []string{
-		`burn-fast +firing.*\n +firing +\{service="pay", severity="page"\} \{rate=100.*\nburn-slow +firing.*\n +firing +\{service="pay".*\n` +
-			`burn-steady +firing.*\n +firing +\{service="cart".*rate=50.*\n +firing +\{service="pay"`}},
 	{name: "team.md", prints: []string{`no dataset named "requests"`, `checkout +orders`, `put_group .*group="support"`}},
 	{name: "retention.md", prints: []string{`retention +336h`, `retention +8760h`, `retention +forever`}},
 	{name: "slow-query.md", needs: "curl", prints: []string{"Blocks: ", "query_core_wait_ratio", "replay_lag_seconds", "compaction_debt_blocks"}},
@@ -152,9 +146,7 @@ func TestThePagesCommandsWork(t *testing.T) {
 		t.Fatalf("list each page but the setup in this test; there are %v (%v)", found, err)
 	}
 	term, _ := newTerminal(t, "--shards", "8")
-	hook := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
-	t.Cleanup(hook.Close)
-	term.env = append(term.env, "BROKERS="+startKafka(t), "HOOK_URL="+hook.URL, "HOOK_TOKEN=secret")
+	term.env = append(term.env, "BROKERS="+startKafka(t))
 	for _, page := range pages {
 		t.Run(page.name, func(t *testing.T) {
 			if page.needs != "" {

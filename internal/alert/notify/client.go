@@ -2,7 +2,6 @@ package notify
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -127,12 +126,12 @@ func (c *Client) Send(ctx context.Context, to rules.Address, batch []Message, re
 		return err
 	}
 	defer release()
-	return c.postOrRelay(ctx, batch[0].rule.ID.Tenant, target, Headers(to.Headers), body)
+	return c.postOrRelay(ctx, batch[0].rule.ID.Tenant, target, body)
 }
 
 // do keeps the URL out of its errors.
 func (c *Client) do(request *http.Request) (*http.Response, error) {
-	request.Header.Set("User-Agent", cmp.Or(request.UserAgent(), "Shardlog"))
+	request.Header.Set("User-Agent", "Shardlog")
 	if c.Sender != "" {
 		request.Header.Set(SenderHeader, c.Sender)
 	}
@@ -143,7 +142,7 @@ func (c *Client) do(request *http.Request) (*http.Response, error) {
 	return reply, err
 }
 
-func (c *Client) post(ctx context.Context, target *url.URL, headers Headers, body func() io.Reader) error {
+func (c *Client) post(ctx context.Context, target *url.URL, body func() io.Reader) error {
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, target.String(), body())
 	if err != nil {
 		return errors.New("the URL is not valid")
@@ -156,9 +155,6 @@ func (c *Client) post(ctx context.Context, target *url.URL, headers Headers, bod
 		}
 	}
 	request.Header.Set("Content-Type", "application/json")
-	for name, value := range headers.Values() {
-		request.Header.Set(name, value)
-	}
 	reply, err := c.do(request)
 	if err != nil {
 		return err

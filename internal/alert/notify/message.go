@@ -19,7 +19,7 @@ import (
 
 // The types of target.
 const (
-	Webhook      = rules.Webhook
+	Webhook      = "webhook"
 	Alertmanager = "alertmanager"
 	Slack        = "slack"
 	PagerDuty    = rules.PagerDuty

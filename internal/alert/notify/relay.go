@@ -31,8 +31,6 @@ type RelayedCall struct {
 	Tenant shard.TenantID
 	URL    string
 	Body   []byte
-	// Headers take cluster version 4.
-	Headers Headers `json:",omitempty"`
 }
 
 // RelayedReply is the target's. Status is zero if it took the call.
@@ -52,7 +50,7 @@ func (c *Client) PostRelayed(ctx context.Context, call RelayedCall) (RelayedRepl
 		return RelayedReply{}, err
 	}
 	defer release()
-	err = c.post(ctx, target, call.Headers, func() io.Reader { return bytes.NewReader(call.Body) })
+	err = c.post(ctx, target, func() io.Reader { return bytes.NewReader(call.Body) })
 	if r, refused := errors.AsType[*refusal](err); refused {
 		return RelayedReply{r.status, r.retryAfter}, nil
 	}
@@ -65,13 +63,13 @@ func hasReplied(err error) bool {
 }
 
 // postOrRelay is post, through another node if this one can't connect.
-func (c *Client) postOrRelay(ctx context.Context, tenant shard.TenantID, target *url.URL, headers Headers, body func() io.Reader) error {
+func (c *Client) postOrRelay(ctx context.Context, tenant shard.TenantID, target *url.URL, body func() io.Reader) error {
 	if c.Relay == nil {
-		return c.post(ctx, target, headers, body)
+		return c.post(ctx, target, body)
 	}
 	address := net.JoinHostPort(target.Hostname(), cmp.Or(target.Port(), map[string]string{"http": "80", "https": "443"}[target.Scheme]))
 	if _, isCutOff := c.cutOff.Load(address); isCutOff {
-		if err := c.relay(ctx, tenant, target, headers, body); hasReplied(err) {
+		if err := c.relay(ctx, tenant, target, body); hasReplied(err) {
 			return err
 		}
 		c.cutOff.Delete(address)
@@ -82,7 +80,7 @@ func (c *Client) postOrRelay(ctx context.Context, tenant shard.TenantID, target 
 	defer cancel()
 	own := make(chan error, 1)
 	go func() {
-		err := c.post(ctx, target, headers, body)
+		err := c.post(ctx, target, body)
 		own <- err
 		if hasReplied(err) {
 			cancel()
@@ -97,7 +95,7 @@ func (c *Client) postOrRelay(ctx context.Context, tenant shard.TenantID, target 
 	case <-time.After(probeAfter):
 	}
 	if c.isUnreachable(ctx, address) {
-		if err := c.relay(ctx, tenant, target, headers, body); hasReplied(err) {
+		if err := c.relay(ctx, tenant, target, body); hasReplied(err) {
 			c.cutOff.Store(address, nil)
 			time.AfterFunc(relayFor, func() { c.cutOff.Delete(address) })
 			return err
@@ -118,12 +116,12 @@ func (c *Client) isUnreachable(ctx context.Context, address string) bool {
 	return isNetworks && ctx.Err() == nil
 }
 
-func (c *Client) relay(ctx context.Context, tenant shard.TenantID, target *url.URL, headers Headers, body func() io.Reader) error {
+func (c *Client) relay(ctx context.Context, tenant shard.TenantID, target *url.URL, body func() io.Reader) error {
 	whole, err := io.ReadAll(io.LimitReader(body(), maxRelayedBytes))
 	if err != nil || len(whole) == maxRelayedBytes {
 		return errors.New("the call is too large to be relayed")
 	}
-	reply, err := c.Relay(ctx, RelayedCall{Tenant: tenant, URL: target.String(), Body: whole, Headers: headers})
+	reply, err := c.Relay(ctx, RelayedCall{tenant, target.String(), whole})
 	if err == nil && reply.Status != 0 {
 		return &refusal{reply.Status, reply.RetryAfter}
 	}

@@ -29,11 +29,6 @@ func (r Redactor) Address(scope string, a rules.Address) rules.Address {
 	if a.RoutingKey != "" {
 		a.RoutingKey = r.placeholder(scope, a.RoutingKey)
 	}
-	headers := Headers(a.Headers).Values()
-	for name, value := range headers {
-		headers[name] = r.placeholder(scope, value)
-	}
-	a.Headers = string(headersOf(headers))
 	return a
 }
 

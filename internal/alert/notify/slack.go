@@ -3,7 +3,6 @@ package notify
 import (
 	"fmt"
 	"maps"
-	"math/big"
 	"slices"
 	"strconv"
 	"strings"
@@ -60,34 +59,10 @@ func slackBody(batch []Message, publicURL string) []byte {
 // headline is the rule's name, with the change's labels and values, on one line.
 func (m Message) headline() string {
 	words := []string{m.rule.ID.Name}
-	for _, p := range m.labels() {
+	for _, p := range append(m.labels(), pairsOf(m.values())...) {
 		words = append(words, quotedIfOdd(p.Name)+"="+quotedIfOdd(p.Text))
 	}
-	for _, p := range pairsOf(m.values()) {
-		words = append(words, quotedIfOdd(p.Name)+"="+quotedIfOdd(rounded(p.Text)))
-	}
 	return strings.Join(words, " ")
-}
-
-// rounded shortens a number for people to read. It keeps six significant digits, and in any case the whole part and two decimals.
-func rounded(number string) string {
-	const significant, minDecimals = 6, 2
-	if strings.ContainsAny(number, "eE") {
-		if f, err := strconv.ParseFloat(number, 64); err == nil {
-			return strconv.FormatFloat(f, 'g', significant, 64)
-		}
-		return number
-	}
-	whole, fraction, _ := strings.Cut(number, ".")
-	decimals := significant + len(fraction) - len(strings.TrimLeft(fraction, "0"))
-	if digits := len(strings.TrimLeft(whole, "-0")); digits > 0 {
-		decimals = max(significant-digits, minDecimals)
-	}
-	exact, isNumber := new(big.Rat).SetString(number)
-	if !isNumber || len(fraction) <= decimals {
-		return number
-	}
-	return strings.TrimSuffix(strings.TrimRight(exact.FloatString(decimals), "0"), ".")
 }
 
 func quotedIfOdd(text string) string {

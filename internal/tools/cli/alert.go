@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/client"
+	"github.com/lanternwatch/shardlog/internal/alert"
+	"github.com/lanternwatch/shardlog/internal/alert/notify"
 )
 
 // Alert is `shardlog alert`.
@@ -49,6 +51,24 @@ Prometheus's rule files work as they are. They name no targets, so give those:
     shardlog alert apply node.rules.yml --notify alertmanager=http://localhost:9093`
 }
 
+// expandVariables replaces each ${NAME} in the rules' targets from the environment, so that files need hold no secrets.
+func expandVariables(rules []client.Rule) (err error) {
+	for _, rule := range rules {
+		expand := func(variable string) string {
+			text := os.Getenv(strings.Trim(variable, "${}"))
+			if text == "" && err == nil {
+				err = fmt.Errorf("%s: a target has %s, which is not set in the environment", rule.Name, variable)
+			}
+			return text
+		}
+		for i, target := range rule.Notify {
+			rule.Notify[i].URL = alert.VariablePattern.ReplaceAllStringFunc(target.URL, expand)
+			rule.Notify[i].RoutingKey = alert.VariablePattern.ReplaceAllStringFunc(target.RoutingKey, expand)
+		}
+	}
+	return err
+}
+
 func readFileOrStdin(path string) ([]byte, error) {
 	if path == "-" {
 		return io.ReadAll(os.Stdin)
@@ -58,10 +78,36 @@ func readFileOrStdin(path string) ([]byte, error) {
 
 type alertApply struct {
 	Connection
-	Files  []string `arg:"" name:"file" help:"YAML files, or - for standard input."`
-	Prune  bool     `help:"Also delete the tenant's rules that are not in the files."`
-	DryRun bool     `help:"Check the rules, and print what would be done. It changes nothing."`
-	GroupFlags
+	Files   []string `arg:"" name:"file" help:"YAML files, or - for standard input."`
+	Prune   bool     `help:"Also delete the tenant's rules that are not in the files."`
+	DryRun  bool     `help:"Check the rules, and print what would be done. It changes nothing."`
+	Notify  []string `sep:"none" placeholder:"TYPE=URL" help:"A target for the rules in Prometheus's format. For pagerduty, give its routing key. May be repeated."`
+	Dataset string   `help:"The dataset that the rules in Prometheus's format read, if not metrics."`
+}
+
+// complete gives the rules in Prometheus's format what that has no keys for.
+func (c *alertApply) complete(rules []client.Rule) error {
+	var targets []client.Target
+	for _, text := range c.Notify {
+		switch kind, address, _ := strings.Cut(text, "="); {
+		case !slices.Contains(notify.Types, kind) || address == "":
+			return fmt.Errorf("--notify takes TYPE=URL, where TYPE is one of %s", strings.Join(notify.Types, ", "))
+		case kind == notify.PagerDuty:
+			targets = append(targets, client.Target{Type: kind, RoutingKey: address})
+		default:
+			targets = append(targets, client.Target{Type: kind, URL: address})
+		}
+	}
+	if len(rules) == 0 && (len(targets) > 0 || c.Dataset != "") {
+		return errors.New(`--notify and --dataset are for Prometheus's alerting rules, and the files have none: write "notify" and "dataset" in each rule`)
+	}
+	if len(rules) > 0 && len(targets) == 0 {
+		fmt.Fprintln(os.Stderr, "warning: without --notify, nobody is told when the rules in Prometheus's format fire")
+	}
+	for i := range rules {
+		rules[i].Notify, rules[i].Dataset = slices.Clone(targets), c.Dataset
+	}
+	return nil
 }
 
 // Run applies every rule that it can, and fails if any was refused. It prunes only if no alerting rule was.
@@ -70,13 +116,13 @@ func (c *alertApply) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := c.complete(files); err != nil {
+	if err := c.complete(files.fromGroups()); err != nil {
 		return err
 	}
-	if len(files.targets)+len(files.dashboards)+len(files.datasets) > 0 {
-		return errors.New("the files have more than rules: use 'shardlog apply'")
-	}
 	rules := files.rules
+	if err := expandVariables(rules); err != nil {
+		return err
+	}
 	api, err := c.asTenant(time.Minute)
 	if err != nil {
 		return err
@@ -97,7 +143,10 @@ func (c *alertApply) Run(ctx context.Context) error {
 	var failures []error
 	for _, rule := range rules {
 		saved, err := put(ctx, rule)
-		warnings := files.warningsOf(rule, saved)
+		warnings := saved.PutWarnings
+		for _, name := range files.recordedIn(rule) {
+			warnings = append(warnings, "it reads "+name+", which has samples only while something else records it")
+		}
 		saved.PutWarnings = nil
 		before, existed := unlisted[rule.Name]
 		delete(unlisted, rule.Name)

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/alecthomas/kong"
@@ -24,7 +25,7 @@ type Dataset struct {
 	Show struct {
 		named
 		JSON bool `name:"json" help:"Print JSON instead of tables."`
-	} `cmd:"" help:"Show a dataset's settings, size and fields, and the bytes that each field takes."`
+	} `cmd:"" help:"Show a dataset's settings, size and fields."`
 	Create  datasetSettings `cmd:"" help:"Create a dataset before its first events, with settings."`
 	Set     datasetSettings `cmd:"" help:"Change the settings of a dataset that exists."`
 	Deletes named           `cmd:"" help:"List the deletes whose events are not yet erased from the disks."`
@@ -144,16 +145,16 @@ func (c *Dataset) show(ctx context.Context, api *client.Client) error {
 	if err != nil {
 		return err
 	}
-	sizes := sizesOf(ctx, api, c.Show.Name)
 	if c.Show.JSON {
-		return json.NewEncoder(os.Stdout).Encode(struct {
-			client.Dataset
-			Sizes *client.Sizes `json:"sizes,omitempty"`
-		}{d, sizes})
+		return json.NewEncoder(os.Stdout).Encode(d)
 	}
 	_ = printSettings(d.Settings, nil)
 	fmt.Printf("stored        %s in %s blocks, on %d shards\n\n", humanize.IBytes(uint64(d.Bytes)), humanize.Comma(d.Blocks), len(d.Shards))
-	writeFields(os.Stdout, d.Fields, sizes)
+	rows := [][]string{{"field", "types"}}
+	for _, f := range d.Fields {
+		rows = append(rows, []string{f.Name, strings.Join(f.Types, ", ")})
+	}
+	writeTable(os.Stdout, rows, nil)
 	return nil
 }
 

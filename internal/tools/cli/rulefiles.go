@@ -23,79 +23,28 @@ import (
 	"github.com/lanternwatch/shardlog/internal/rules"
 )
 
-// ruleDocument is one YAML document: Shardlog's own lists, Prometheus's groups, or those within a Kubernetes PrometheusRule.
+// ruleDocument is one YAML document: Shardlog's own rules, Prometheus's groups, or those within a Kubernetes PrometheusRule.
 type ruleDocument struct {
-	Rules      []client.Rule
-	Targets    []client.Target
-	Dashboards []dashboardFile
-	Datasets   []datasetFile
-	Groups     []rulefmt.RuleGroup
+	Rules  []client.Rule
+	Groups []rulefmt.RuleGroup
 
 	APIVersion     any `yaml:"apiVersion"`
 	Kind, Metadata any
 	Spec           rulefmt.RuleGroups
 }
 
-// ruleFiles is what some files hold: rules, and for `shardlog apply` what goes with them.
+// ruleFiles is what some files hold.
 type ruleFiles struct {
-	rules      []client.Rule
-	targets    []client.Target
-	dashboards []dashboardFile
-	datasets   []datasetFile
+	rules []client.Rule
 	// recorded has the names of the recording rules, which are not among rules.
 	recorded []string
 	// ofGroups counts the last of rules, which are from Prometheus's groups.
 	ofGroups int
-	// hasSecretURLs says that some of a target's URL came from the environment.
-	hasSecretURLs bool
-	// paths has each name's file, by the kind of thing. A kind is there if some file has a list of it, even an empty one.
-	paths map[string]map[string]string
 }
 
-func (f *ruleFiles) has(kind, name string) bool { return f.paths[kind][name] != "" }
-
-// addNames notes the names in one of a file's lists, which is nil if the file has none.
-func addNames[T any](f *ruleFiles, path, kind string, list []T, nameOf func(T) string) error {
-	if list != nil && f.paths[kind] == nil {
-		f.paths[kind] = map[string]string{}
-	}
-	for i, item := range list {
-		switch name := nameOf(item); {
-		case name == "":
-			return fmt.Errorf("%s: %s %d has no name", path, kind, i+1)
-		case f.has(kind, name):
-			return fmt.Errorf("two %ss are named %q, in %s", kind, name, strings.Join(slices.Compact([]string{f.paths[kind][name], path}), " and "))
-		default:
-			f.paths[kind][name] = path
-		}
-	}
-	return nil
-}
-
-// add takes in Shardlog's own lists.
-func (f *ruleFiles) add(path string, d ruleDocument) error {
-	f.rules, f.targets = append(f.rules, d.Rules...), append(f.targets, d.Targets...)
-	f.dashboards, f.datasets = append(f.dashboards, d.Dashboards...), append(f.datasets, d.Datasets...)
-	return cmp.Or(
-		addNames(f, path, "rule", d.Rules, func(r client.Rule) string { return r.Name }),
-		addNames(f, path, "target", d.Targets, func(t client.Target) string { return t.Name }),
-		addNames(f, path, "dashboard", d.Dashboards, func(d dashboardFile) string { return d.Name }),
-		addNames(f, path, "dataset", d.Datasets, func(d datasetFile) string { return d.Name }),
-	)
-}
-
-// readRules is readDefinitions for files that must have rules.
+// readRules refuses a key that it does not know, so that a misspelt one is not taken to be in force.
 func readRules(paths ...string) (*ruleFiles, error) {
-	files, err := readDefinitions(paths...)
-	if err == nil && len(files.rules)+len(files.recorded) == 0 {
-		return nil, errors.New("the files hold no rules")
-	}
-	return files, err
-}
-
-// readDefinitions refuses a key that it does not know, so that a misspelt one is not taken to be in force.
-func readDefinitions(paths ...string) (*ruleFiles, error) {
-	files := &ruleFiles{paths: map[string]map[string]string{}}
+	files := new(ruleFiles)
 	var alerting []client.Rule
 	for _, path := range paths {
 		documents, err := readRuleDocuments(path)
@@ -103,9 +52,7 @@ func readDefinitions(paths ...string) (*ruleFiles, error) {
 			return nil, err
 		}
 		for _, document := range documents {
-			if err := files.add(path, document); err != nil {
-				return nil, err
-			}
+			files.rules = append(files.rules, document.Rules...)
 			for _, group := range append(document.Groups, document.Spec.Groups...) {
 				for i, rule := range group.Rules {
 					switch {
@@ -121,27 +68,21 @@ func readDefinitions(paths ...string) (*ruleFiles, error) {
 		}
 	}
 	taken := map[string]bool{}
-	for _, rule := range files.rules {
+	for i, rule := range files.rules {
+		if rule.Name == "" {
+			return nil, fmt.Errorf("rule %d has no name", i+1)
+		}
+		if taken[rule.Name] {
+			return nil, fmt.Errorf("two rules are named %q", rule.Name)
+		}
 		taken[rule.Name] = true
 	}
 	giveNames(alerting, taken)
 	files.rules, files.ofGroups = append(files.rules, alerting...), len(alerting)
-	return files, addNames(files, "Prometheus's groups", "rule", alerting, func(r client.Rule) string { return r.Name })
-}
-
-// inYAMLErrors matches the Go type that lacks a key, and the start of a value, which may be a secret.
-var inYAMLErrors = regexp.MustCompile(" in type \\S+| `.*`")
-
-// describeYAMLError adds the likely cause of an error that the decoder can't explain, since it does not show in an editor.
-func describeYAMLError(err error, text []byte) string {
-	message := inYAMLErrors.ReplaceAllString(err.Error(), "")
-	switch {
-	case strings.Contains(message, "cannot start any token"):
-		return message + " (such as a tab or a backtick: indent with spaces)"
-	case bytes.ContainsRune(text, '\u00a0'):
-		return message + " (the file has a no-break space, which YAML does not take for a space)"
+	if len(files.rules)+len(files.recorded) == 0 {
+		return nil, errors.New("the files hold no rules")
 	}
-	return message
+	return files, nil
 }
 
 func readRuleDocuments(path string) (documents []ruleDocument, err error) {
@@ -158,8 +99,7 @@ func readRuleDocuments(path string) (documents []ruleDocument, err error) {
 			return documents, nil
 		}
 		if err != nil {
-			return nil, fmt.Errorf(`%s must hold lists under "rules", "targets", "dashboards" or "datasets", or Prometheus's under "groups": %s`,
-				path, describeYAMLError(err, text))
+			return nil, fmt.Errorf(`%s must hold a list of rules under "rules", or Prometheus's under "groups": %w`, path, err)
 		}
 		documents = append(documents, document)
 	}
@@ -226,15 +166,6 @@ func (f *ruleFiles) refusals() (refusals []error) {
 		refusals = append(refusals, fmt.Errorf("%s: recording rules are not supported: have Prometheus record it, and send it by remote write", name))
 	}
 	return refusals
-}
-
-// warningsOf adds to the cluster's warnings of a rule those that only the files show.
-func (f *ruleFiles) warningsOf(rule, saved client.Rule) []string {
-	warnings := saved.PutWarnings
-	for _, name := range f.recordedIn(rule) {
-		warnings = append(warnings, "it reads "+name+", which has samples only while something else records it")
-	}
-	return warnings
 }
 
 var metricNames = regexp.MustCompile(`[A-Za-z_:][\w:]*`)

@@ -140,22 +140,11 @@ export interface Column {
   type: string;
 }
 
-/** Expired has the time before which each shard's events have expired. */
-export type Expired = Record<string, {before: string}>;
-
-export const latestExpiry = (all: (Expired | undefined)[]) =>
-  all
-    .flatMap((shards) => Object.values(shards ?? {}))
-    .reduce((latest, {before}) => Math.max(latest, Date.parse(before)), -Infinity);
-
-export const isExpiryWarning = (warning: string) => warning.startsWith('the window reaches past the retention');
-
 export interface Answer {
   columns: Column[];
   rows: Value[][];
   positions: Record<string, number>;
-  expired?: Expired;
-  expired_by_dataset?: Record<string, Expired>;
+  expired?: Record<string, {before: string}>;
   now: string;
   partial: boolean;
   weighted?: boolean;

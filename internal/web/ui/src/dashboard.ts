@@ -1,11 +1,10 @@
 // The document that the page saves as a dashboard. docs/reference/page.md describes it.
 import {call} from './api';
-import type {Display} from './display';
-import {breachOf, describeUnknown, sift} from './keys';
+import {describeUnknown, sift} from './keys';
 import type {PromQuery} from './promql';
 import {loadRevised, saveOver, storedDashboard, type Revised} from './saved';
 import {describeMeasure, groupingsOf, listOf, measuresOf, readSearch, textOf, withParts, type Search} from './search';
-import {digestOf, messageOf} from './values';
+import {messageOf, toJSON} from './values';
 import type {Variable} from './variables';
 
 export const searchKinds = ['chart', 'number', 'top', 'events'] as const;
@@ -26,7 +25,7 @@ interface Unreadable {
 }
 
 /** raw is the panel as it was read. A panel with unknown keys shows no figure unasked, since one of them may be a misspelt filter. */
-export type Panel = {title: string; width: number; raw?: object; unknownKeys?: string[]} & Display & (Content | Unreadable);
+export type Panel = {title: string; width: number; raw?: object; unknownKeys?: string[]} & (Content | Unreadable);
 
 /** shownBy leaves out of a search what a kind of panel can't show. */
 export function shownBy(kind: SearchKind, search: Search): Search {
@@ -44,7 +43,8 @@ export function titleOf(kind: SearchKind, search: Search): string {
 }
 
 /** markOf tells a panel from others of the same title, in a link. */
-export const markOf = (panel: Panel) => digestOf(panel.raw);
+export const markOf = (panel: Panel) =>
+  ([...toJSON(panel.raw)].reduce((sum, c) => (Math.imul(sum, 31) + c.charCodeAt(0)) | 0, 0) >>> 0).toString(36);
 
 export interface Dashboard {
   version: 1;
@@ -54,7 +54,6 @@ export interface Dashboard {
 
 export const emptyDashboard: Dashboard = {version: 1, variables: [], panels: []};
 
-// The command that applies dashboards has the same limits.
 const maxPanels = 60;
 const maxVariables = 12;
 
@@ -71,14 +70,9 @@ function readContent(raw: any): Content {
 }
 
 function readPanel(raw: any): Panel {
-  const {known, unknown, mistyped} = sift(raw, 'panel');
-  const width = breachOf('panel.width', raw?.width) ? 6 : raw.width;
-  const display: Display = {
-    unit: known?.unit || undefined,
-    decimals: known?.decimals ?? undefined,
-    compare: known?.compare || undefined,
-  };
-  const common = {title: textOf(raw?.title), width, ...display, raw, unknownKeys: unknown.length > 0 ? unknown : undefined};
+  const {unknown, mistyped} = sift(raw, 'panel');
+  const width = [3, 4, 6, 8, 12].includes(raw?.width) ? raw.width : 6;
+  const common = {title: textOf(raw?.title), width, raw, unknownKeys: unknown.length > 0 ? unknown : undefined};
   try {
     if (mistyped.length > 0) throw new Error(mistyped[0]);
     return {...common, ...readContent(raw)};
@@ -95,8 +89,6 @@ function writePanel({raw, title, width, ...content}: Panel): object {
 }
 
 export const withoutUnknownKeys = (panel: Panel) => readPanel(sift(writePanel(panel), 'panel').known);
-
-export const withDisplay = (panel: Panel, display: Display) => readPanel({...writePanel(panel), ...display});
 
 export const unknownKeysOfPanel = (panel: Panel) =>
   panel.unknownKeys && `${nameOf(panel)} has ${describeUnknown(panel.unknownKeys)}.`;

@@ -1,7 +1,6 @@
 // Loading and refreshing.
 import {useEffect, useMemo, useRef, useState} from 'preact/hooks';
-import {latestExpiry, now, query, type Answer} from './api';
-import {checkMovable, comparing, loadEarlier, type Compared} from './earlier';
+import {now, query, type Answer} from './api';
 import {resolve, type Period, type Range} from './time';
 import {messageOf, toJSON} from './values';
 
@@ -168,31 +167,12 @@ export interface Coverage {
   elapsedMs: number;
 }
 
-export interface Covered<T, E = never> {
+export interface Covered<T> {
   data: T;
   coverage: Coverage;
-  compared?: Compared<E>;
 }
 
 export type Ask = (sql: string) => Promise<Answer>;
-
-/** A Comparison loads what a panel shows of an earlier period, if compare is set. */
-export interface Comparison<T, E> {
-  compare?: string;
-  load(ask: Ask, period: Period, present: T, shift: number): Promise<E>;
-}
-
-/** thenCompare adds the earlier period to a panel's data. That is often slower, so the data is shown meanwhile. */
-export async function thenCompare<T, E>(
-  present: Covered<T>,
-  compare: string | undefined,
-  load: (period: Period, shift: number) => Promise<Covered<E>>,
-  showPreview?: (value: Covered<T, E>) => void,
-): Promise<Covered<T, E>> {
-  if (!compare) return present;
-  showPreview?.({...present, compared: comparing(compare)});
-  return {...present, compared: await loadEarlier(compare, present.coverage, load)};
-}
 
 /**
  * useAnswers loads a panel's data. Every answer that passes through ask is added to the coverage,
@@ -200,23 +180,16 @@ export async function thenCompare<T, E>(
  *
  * With newestFirst, load is also run for each instalment of a slow first answer, over the period that this covers.
  */
-export function useAnswers<T, E = never>(
+export function useAnswers<T>(
   inputs: unknown,
   clock: Clock,
   load: (ask: Ask, period: Period) => Promise<T>,
   unknown_fields?: 'null',
   newestFirst = false,
-  comparison?: Comparison<T, E>,
-): Loaded<Covered<T, E>> {
+): Loaded<Covered<T>> {
   type OnInstalment = (answers: Answer[], since: number) => void;
   /** known answer the first statements that load asks. */
-  const cover = async <D>(
-    load: (ask: Ask, period: Period) => Promise<D>,
-    period: Period,
-    known: Answer[],
-    signal: AbortSignal,
-    onInstalment?: OnInstalment,
-  ) => {
+  const cover = async (period: Period, known: Answer[], signal: AbortSignal, onInstalment?: OnInstalment) => {
     const answers: Answer[] = [];
     const data = await load(async (sql) => {
       const onOwn = onInstalment && ((answer: Answer, since: number) => onInstalment([...answers, answer], since));
@@ -226,36 +199,31 @@ export function useAnswers<T, E = never>(
     }, period);
     return {data, coverage: coverageOf(answers, period)};
   };
-  const loadCovered = async (signal: AbortSignal, showPreview?: (value: Covered<T, E>) => void) => {
+  const loadCovered = (signal: AbortSignal, showPreview?: (value: Covered<T>) => void) => {
     const {period} = clock;
     let earliest = Infinity;
     const preview: OnInstalment = async (known, since) => {
       // A statement that does not follow the range can have events from outside it.
       const from = since > period.from && since < period.to ? since : period.from;
-      const covered = await cover(load, {...period, from}, known, signal).catch(() => undefined); // The whole will tell of any error.
+      const covered = await cover({...period, from}, known, signal).catch(() => undefined); // The whole will tell of any error.
       if (!covered || since > earliest) return;
       earliest = since;
       showPreview?.({...covered, coverage: {...covered.coverage, since}});
     };
-    const present = await cover(load, period, [], signal, newestFirst && showPreview ? preview : undefined);
-    earliest = -Infinity;
-    const coverEarlier = (earlier: Period, shift: number) => {
-      const loadMoved = (ask: Ask) => comparison!.load((sql) => (checkMovable(sql), ask(sql)), earlier, present.data, shift);
-      return cover(loadMoved, earlier, [], signal);
-    };
-    return thenCompare(present, comparison?.compare, coverEarlier, showPreview);
+    return cover(period, [], signal, newestFirst && showPreview ? preview : undefined);
   };
-  return useLoad([inputs, clock.range, comparison?.compare], loadCovered, clock.tick);
+  return useLoad([inputs, clock.range], loadCovered, clock.tick);
 }
 
 function coverageOf(answers: Answer[], period: Period): Coverage {
+  const expiries = answers.flatMap((a) => Object.values(a.expired ?? {})).map((e) => Date.parse(e.before));
   return {
     period,
     partial: answers.some((a) => a.partial),
     weighted: answers.some((a) => a.weighted),
     missingShards: [...new Set(answers.flatMap((a) => a.missing_shards))].sort((a, b) => a - b),
     warnings: [...new Set(answers.flatMap((a) => a.warnings))],
-    expiredBefore: latestExpiry(answers.flatMap((a) => [a.expired, ...Object.values(a.expired_by_dataset ?? {})])),
+    expiredBefore: expiries.reduce((a, b) => Math.max(a, b), -Infinity),
     now: answers[0].now,
     elapsedMs: answers.reduce((sum, a) => sum + a.stats.elapsed_ms, 0),
   };

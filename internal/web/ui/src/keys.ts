@@ -1,7 +1,6 @@
 // The keys of a dashboard's parts. The API refuses unknown ones, by the same list, but older dashboards may have them.
 import parts from '../../../alert/dashboardkeys.json';
-import rules from '../../../alert/dashboardvalues.json';
-import {clip, isNumber, toJSON} from './values';
+import {clip, isNumber} from './values';
 
 type Part = keyof typeof parts;
 
@@ -16,15 +15,6 @@ export interface Sifted {
 
 const isObject = (value: unknown): value is object => value instanceof Object && !Array.isArray(value) && !isNumber(value);
 
-const ruleOf = (key: string) => (rules as Record<string, {pattern: string; must: string; always?: boolean} | undefined>)[key];
-
-/** breachOf says what the value of a part's key, such as panel.width, must be, unless it is that. */
-export function breachOf(key: string, value: unknown): string | undefined {
-  const [rule, [part, name]] = [ruleOf(key), key.split('.')];
-  const type = (parts[part as Part] as Record<string, string>)[name];
-  return typeof value === type && new RegExp(rule?.pattern ?? '', 'u').test(String(value)) ? undefined : rule?.must;
-}
-
 /** sift finds all that a reader of a panel or a variable would pass over. A null counts as absent. */
 export function sift(raw: unknown, part: Part): Sifted {
   const [unknown, mistyped]: string[][] = [[], []];
@@ -37,12 +27,8 @@ export function sift(raw: unknown, part: Part): Sifted {
     if (isList && Array.isArray(value)) return value.map((item, i) => visit(item, type.slice(0, -2), `${path}[${i}]`));
     if (keys && isObject(value)) {
       const pathOf = (key: string) => (path ? `${path}.${key}` : key);
-      // An earlier release may have stored any value under a key that is now the page's.
-      const isForeign = (key: string, member: unknown) =>
-        member !== null && member !== undefined && !!ruleOf(`${type}.${key}`)?.always && !!breachOf(`${type}.${key}`, member);
-      const members = Map.groupBy(Object.entries(value), ([key, member]) => Object.hasOwn(keys, key) && !isForeign(key, member));
-      const describe = ([key, member]: [string, unknown]) => pathOf(key) + (isForeign(key, member) ? `: ${toJSON(member)}` : '');
-      unknown.push(...(members.get(false) ?? []).map(describe));
+      const members = Map.groupBy(Object.entries(value), ([key]) => Object.hasOwn(keys, key));
+      unknown.push(...(members.get(false) ?? []).map(([key]) => pathOf(key)));
       return Object.fromEntries((members.get(true) ?? []).map(([key, member]) => [key, visit(member, keys[key], pathOf(key))]));
     }
     if (type === 'number' ? !isNumber(value) : typeof value !== type) {

@@ -7,8 +7,6 @@ import {iso, type Period} from './time';
 export interface Expansion {
   sql: string;
   followsRange: boolean;
-  /** The macros that it uses. */
-  macros: Set<string>;
   /** The variables that it is filtered by. */
   applied: Filter[];
 }
@@ -46,6 +44,5 @@ export function expand(sql: string, period: Period, variables: Filter[]): Expans
     expanded += sql.slice(end, token.start) + text;
     end = token.start + token.text.length;
   }
-  const macros = new Set(tokens.map((token) => token.text).filter((text) => ofPeriod.has(text)));
-  return {sql: expanded + sql.slice(end), followsRange: [...macros].some((macro) => ofRange.has(macro)), macros, applied};
+  return {sql: expanded + sql.slice(end), followsRange: tokens.some((token) => ofRange.has(token.text)), applied};
 }

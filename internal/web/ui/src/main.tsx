@@ -9,7 +9,6 @@ import {comeBack, describeRights, type Choice, type Me} from './signin';
 import {mayGoTo, mayLeave} from './unsaved';
 import {messageOf} from './values';
 import {Alerts} from './views/Alerts';
-import {Around} from './views/Around';
 import {Cluster} from './views/Cluster';
 import {Dashboards} from './views/Dashboards';
 import {Explore} from './views/Explore';
@@ -28,7 +27,6 @@ const views = new Map<string, FunctionComponent<{link: Link}>>([
   ['sql', Sql],
   ['metrics', Metrics],
   ['trace', Trace],
-  ['around', Around],
   ['team', Team],
   ['cluster', Cluster],
 ]);

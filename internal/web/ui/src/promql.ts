@@ -1,9 +1,9 @@
 // Queries in PromQL, through Prometheus's API.
-import {call, isExpiryWarning, latestExpiry, now, type Expired} from './api';
-import {thenCompare, useLoad, type Clock, type Covered, type Loaded} from './hooks';
+import {call, now} from './api';
+import {useLoad, type Clock, type Covered, type Loaded} from './hooks';
 import type {Changes} from './link';
 import type {Labels} from './rules';
-import {valuesOf, type Filter} from './search';
+import type {Filter} from './search';
 import {formatDuration, iso, type Period} from './time';
 
 export const defaultSamples = 'metrics';
@@ -32,7 +32,6 @@ interface Reply<T> {
   data: T;
   warnings?: string[];
   infos?: string[];
-  expired?: Expired;
 }
 
 type Result =
@@ -54,8 +53,7 @@ async function ask(path: string, {promql, dataset}: PromQuery, when: Record<stri
       value,
     ]),
   }));
-  const expiredBefore = reply.warnings?.some(isExpiryWarning) ? latestExpiry([reply.expired]) : -Infinity;
-  return {series, expiredBefore, warnings: [...(reply.warnings ?? []), ...(reply.infos ?? [])]};
+  return {series, warnings: [...(reply.warnings ?? []), ...(reply.infos ?? [])]};
 }
 
 export const askAt = (query: PromQuery, time: number, signal: AbortSignal) => ask('query', query, {time: iso(time)}, signal);
@@ -70,40 +68,24 @@ export async function listMetrics(dataset: string, {from, to}: Period, signal: A
   return (await call<Reply<string[]>>(path, {api: 'api/v1', headers: headersFor(dataset), signal})).data;
 }
 
-/**
- * useSeries is useAnswers for PromQL, whose answers are never partial.
- * With compare, load is run again, and must then move its times back by shift.
- */
-export function useSeries<T extends {warnings: string[]; expiredBefore: number}>(
+/** useSeries is useAnswers for PromQL, whose answers are never partial. */
+export function useSeries<T extends {warnings: string[]}>(
   inputs: unknown,
   {period, range, tick}: Clock,
-  load: (period: Period, signal: AbortSignal, shift: number) => Promise<T>,
-  compare?: string,
-): Loaded<Covered<T, T>> {
-  const cover = async (signal: AbortSignal, shift = 0) => {
+  load: (period: Period, signal: AbortSignal) => Promise<T>,
+): Loaded<Covered<T>> {
+  const loadCovered = async (signal: AbortSignal) => {
     const [askedAt, began] = [iso(Math.floor(now())), performance.now()];
-    const data = await load(period, signal, shift);
-    const whole = {partial: false, weighted: false, missingShards: [], expiredBefore: data.expiredBefore};
+    const data = await load(period, signal);
+    const whole = {partial: false, weighted: false, missingShards: [], expiredBefore: -Infinity};
     return {data, coverage: {...whole, period, warnings: data.warnings, now: askedAt, elapsedMs: performance.now() - began}};
   };
-  return useLoad<Covered<T, T>>(
-    [inputs, range, compare],
-    async (signal, showPreview) => thenCompare(await cover(signal), compare, (_, shift) => cover(signal, shift), showPreview),
-    tick,
-  );
+  return useLoad([inputs, range], loadCovered, tick);
 }
 
 const isPlain = (name: string) => /^[a-z_]\w*$/i.test(name);
 
-const matcher = (name: string, value: string, op = '=') =>
-  `${isPlain(name) ? name : JSON.stringify(name)}${op}${JSON.stringify(value)}`;
-
-/** choiceMatcher selects any of a variable's values, each as the text that it is. */
-function choiceMatcher(choice: Filter): string {
-  const texts = valuesOf(choice).map((value) => String(value ?? ''));
-  if (texts.length === 1) return matcher(choice.field, texts[0]);
-  return matcher(choice.field, texts.map((text) => text.replace(/[\\^$.*+?()[\]{}|]/g, '\\$&')).join('|'), '=~');
-}
+const matcher = (name: string, value: string) => `${isPlain(name) ? name : JSON.stringify(name)}=${JSON.stringify(value)}`;
 
 export const selectorOf = (metric: string) => (/^[a-z_:][\w:]*$/i.test(metric) ? metric : `{${JSON.stringify(metric)}}`);
 
@@ -121,7 +103,7 @@ export function expandPromQL({promql, dataset}: PromQuery, period: Period, varia
     if (token === '$range') return formatDuration(period.to - period.from);
     if (token !== '$variables') return token;
     applied = variables.filter((variable) => variable.variableOf === (dataset || defaultSamples));
-    return applied.map(choiceMatcher).join(', ');
+    return applied.map(({field, value}) => matcher(field, String(value ?? ''))).join(', ');
   });
   return {query: {promql: expanded, dataset}, applied};
 }

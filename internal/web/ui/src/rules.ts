@@ -7,19 +7,13 @@ import type {Value} from './values';
 
 export type Labels = Record<string, string>;
 
-/** A rule refers to a named target by its name alone. */
 export interface Target {
-  name?: string;
-  type?: string;
+  type: string;
   url?: string;
   routing_key?: string;
 }
 
 export const targetTypes = ['webhook', 'alertmanager', 'slack', 'pagerduty'];
-
-export async function listTargets(signal: AbortSignal): Promise<string[]> {
-  return (await call<{targets: {name: string}[]}>('targets', {signal})).targets.map(({name}) => name);
-}
 
 export interface Rule {
   name: string;

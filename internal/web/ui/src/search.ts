@@ -1,7 +1,7 @@
 // A search says which events to look at, and what to measure. Links, panels and new rules all hold one.
 import type {Field} from './api';
 import {readWords, type Term} from './grammar';
-import {isValue, label, toJSON, type Value} from './values';
+import {isSame, isValue, label, toJSON, type Value} from './values';
 
 /** "=" matches a value of one type. ":" matches text as any type that it reads as, so 200 as well as "200". */
 const operators = ['=', ':', '>', '>=', '<', '<='] as const;
@@ -9,15 +9,12 @@ const operators = ['=', ':', '>', '>=', '<', '<='] as const;
 export interface Filter {
   field: string;
   op: (typeof operators)[number];
-  /** With "=" and ":", a list matches any of its values. */
-  value: Value | Value[];
+  value: Value;
   /** Keeps all the events that the filter would leave out, also those that lack the field. */
   not?: boolean;
   /** Marks the viewer's choice for a dashboard's variable, and names that variable's dataset. */
   variableOf?: string;
 }
-
-export const valuesOf = ({value}: Filter) => (Array.isArray(value) ? value : [value]);
 
 /** Any other percentile is a measure too, such as p99.9. */
 export const measures = ['count', 'avg', 'p50', 'p90', 'p99', 'min', 'max', 'sum', 'distinct', 'ratio', 'heatmap'];
@@ -58,8 +55,7 @@ export const textOf = (value: unknown) => (typeof value === 'string' ? value : '
 export const listOf = (value: unknown): any[] => (Array.isArray(value) ? value : []);
 
 function readFilter(raw: any): Filter {
-  const isList = ['=', ':'].includes(raw?.op) && listOf(raw.value).length > 0 && raw.value.every(isValue);
-  if (typeof raw?.field !== 'string' || !operators.includes(raw.op) || !(isValue(raw.value) || isList)) {
+  if (typeof raw?.field !== 'string' || !operators.includes(raw.op) || !isValue(raw.value)) {
     throw new Error('A filter is damaged. Leaving it out would show the wrong events.');
   }
   return {
@@ -115,8 +111,7 @@ export function readSearch(raw: any): Search {
 
 /** withFilters adds filters. One that the search has already, or has the opposite of, takes that one's place. */
 export function withFilters(search: Search, added: Filter[]): Search {
-  const isReplaced = (old: Filter) =>
-    added.some((f) => f.field === old.field && f.op === old.op && toJSON(f.value) === toJSON(old.value));
+  const isReplaced = (old: Filter) => added.some((f) => f.field === old.field && f.op === old.op && isSame(f.value, old.value));
   return {...search, filters: [...search.filters.filter((old) => !isReplaced(old)), ...added]};
 }
 
@@ -142,16 +137,10 @@ export function withTyped(search: Search, typed: string, fields: Field[]): Searc
   }
 }
 
-export const describeValues = (filter: Filter) =>
-  valuesOf(filter)
-    .map(filter.op === ':' ? String : label)
-    .join(', ');
-
-export function describeFilter(filter: Filter): string {
-  const [{field, op, not}, values] = [filter, describeValues(filter)];
-  if (valuesOf(filter).length > 1) return `${field} ${not ? 'not in' : 'in'} (${values})`;
-  if (op === ':' || op === '=') return `${field} ${not ? '≠' : '='} ${values}`;
-  return `${not ? 'not ' : ''}${field} ${op} ${values}`;
+export function describeFilter({field, op, value, not}: Filter): string {
+  if (op === ':') return `${field} ${not ? '≠' : '='} ${value}`;
+  if (op === '=') return `${field} ${not ? '≠' : '='} ${label(value)}`;
+  return `${not ? 'not ' : ''}${field} ${op} ${label(value)}`;
 }
 
 export function describeMeasure({measure, of}: Measure): string {

@@ -1,9 +1,9 @@
 // Writing SQL. Names and values come from events, which anyone may have written,
 // so they enter a statement only through name() and literal().
 import {readWords, type Term} from './grammar';
-import {groupingsOf, isPercentile, measuresOf, valuesOf, type Filter, type Measure, type Search} from './search';
+import {groupingsOf, isPercentile, measuresOf, type Filter, type Measure, type Search} from './search';
 import {iso, type Interval} from './time';
-import {isNumber, toJSON, type Value} from './values';
+import type {Value} from './values';
 
 /** SQL has no way to write an empty name, or one with a NUL. */
 export const isNameable = (field: string) => field !== '' && !field.includes('\0');
@@ -23,21 +23,12 @@ export function literal(value: Value): string {
   return typeof value === 'string' ? `${quoted(value)}::text` : String(value);
 }
 
-export function filterSQL(filter: Filter, table?: string): string {
-  const {field, op, not} = filter;
+export function filterSQL({field, op, value, not}: Filter, table?: string): string {
   const column = table === undefined ? name(field) : `${name(table)}.${name(field)}`;
-  const values = valuesOf(filter);
-  if (values.every((value) => value === null)) return `${column} IS ${not ? 'NOT ' : ''}NULL`;
+  if (value === null) return `${column} IS ${not ? 'NOT ' : ''}NULL`;
   const isUntyped = op === ':' || field === 'time';
-  // A list is written with one IN for each type, and in one order, so that viewers who choose the same values share a view.
-  const byType = Map.groupBy(values, (value) => (isNumber(value) ? 'number' : typeof value));
-  const comparisons = [...byType.values()].map((alike) => {
-    if (alike[0] === null) return `${column} IS NULL`;
-    const operands = [...new Set(alike.map((value) => (isUntyped ? quoted(String(value)) : literal(value))))].sort();
-    return operands.length > 1 ? `${column} IN (${operands.join(', ')})` : `${column} ${op === ':' ? '=' : op} ${operands[0]}`;
-  });
-  const any = comparisons.sort().join(' OR ');
-  return not ? `(${any}) IS NOT TRUE` : comparisons.length > 1 ? `(${any})` : any;
+  const comparison = `${column} ${op === ':' ? '=' : op} ${isUntyped ? quoted(String(value)) : literal(value)}`;
+  return not ? `(${comparison}) IS NOT TRUE` : comparison;
 }
 
 function termSQL(term: Term): string {
@@ -60,8 +51,7 @@ export const rangeSQL = ({from, to}: Interval) => `time >= '${iso(from)}' AND ti
 
 export const intervalSQL = (ms: number) => `interval '${ms / 1000} seconds'`;
 
-/** bucketSQL has a bucket begin at origin. */
-export const bucketSQL = (step: string, origin = 0) => `date_bin(${step}, time, '${origin === 0 ? '1970-01-01' : iso(origin)}')`;
+export const bucketSQL = (step: string) => `date_bin(${step}, time, '1970-01-01')`;
 
 /** typedSQL encloses a condition that the user wrote, which may end in a comment. */
 const typedSQL = (condition: string) => `(${condition}${condition.includes('--') ? '\n' : ''})`;
@@ -108,17 +98,6 @@ export function topSQL(search: Search, interval: Interval, limit: number): strin
   const keys = [search.by, ...(search.then_by ?? [])].map(name);
   const columns = [...keys, ...measuresOf(search).map(measureSQL)].join(', ');
   return `SELECT ${columns}\n${source}\nGROUP BY ${placesOf(keys)} ORDER BY ${keys.length + 1} DESC NULLS LAST LIMIT ${limit}`;
-}
-
-/** groupsOf gives the groups in some rows of topSQL, each as its filters. Their order ignores their ranks, which change more often. */
-export function groupsOf(search: Search, rows: Value[][]): Filter[][] {
-  const groups = rows.map((row) => groupingsOf(search).map((field, i): Filter => ({field, op: '=', value: row[i]})));
-  return groups.sort((a, b) => (toJSON(a) < toJSON(b) ? -1 : 1));
-}
-
-/** groupSQL gives the index of an event's group, or NULL if it is in none. */
-export function groupSQL(groups: Filter[][]): string {
-  return `CASE ${groups.map((filters, i) => `WHEN ${filters.map((filter) => filterSQL(filter)).join(' AND ')} THEN ${i}`).join(' ')} END`;
 }
 
 /** A heat map's rows are logarithmic. */

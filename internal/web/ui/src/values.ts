@@ -10,9 +10,7 @@ export class Decimal {
 }
 
 /** An integer past 2^53 is a bigint, so that it is never rounded. */
-export type Numeric = number | bigint | Decimal;
-
-export type Value = string | Numeric | boolean | null;
+export type Value = string | number | bigint | Decimal | boolean | null;
 
 export const isNumber = (value: unknown) => typeof value === 'number' || typeof value === 'bigint' || value instanceof Decimal;
 
@@ -70,7 +68,7 @@ const fractionFormat = new Intl.NumberFormat('en', {maximumSignificantDigits: 4}
 const compactFormat = new Intl.NumberFormat('en', {notation: 'compact', maximumSignificantDigits: 3});
 
 /** figure rounds for reading, but never to zero. */
-export function figure(n: Numeric): string {
+export function figure(n: number | bigint | Decimal): string {
   return (Math.abs(Number(n)) >= 1000 ? wholeFormat : fractionFormat).format(n instanceof Decimal ? n.toString() : n);
 }
 
@@ -83,9 +81,5 @@ export function percent(share: number): string {
   if (share > 0.99 && share < 1) return '>99%';
   return `${Math.round(100 * share)}%`;
 }
-
-/** digestOf is a short name for a value, for a link. */
-export const digestOf = (value: unknown) =>
-  ([...toJSON(value)].reduce((sum, c) => (Math.imul(sum, 31) + c.charCodeAt(0)) | 0, 0) >>> 0).toString(36);
 
 export const messageOf = (error: unknown) => (error instanceof Error ? error.message : String(error));

@@ -1,6 +1,5 @@
 import type {ComponentChildren} from 'preact';
 import {now} from '../api';
-import type {Earlier} from '../earlier';
 import {useHasPassed, type Coverage, type Covered, type Loaded} from '../hooks';
 import {formatRecent, formatSecond} from '../time';
 import {clip, figure} from '../values';
@@ -61,18 +60,18 @@ export function Await<T>({loaded, selfDated, children}: AwaitProps<T>) {
   );
 }
 
-interface Props<T, E> {
-  loaded: Loaded<Covered<T, E>>;
+interface Props<T> {
+  loaded: Loaded<Covered<T>>;
   /** Leaves out the line that says that the answer is complete. */
   quiet?: boolean;
-  children: (data: T, coverage: Coverage, earlier?: Earlier<E>) => ComponentChildren;
+  children: (data: T, coverage: Coverage) => ComponentChildren;
 }
 
 /** Answered is the only way in which the results of queries reach the screen. */
-export function Answered<T, E>({loaded, quiet, children}: Props<T, E>) {
+export function Answered<T>({loaded, quiet, children}: Props<T>) {
   return (
     <Await loaded={loaded} selfDated={!quiet}>
-      {({data, coverage, compared}, isCurrent) => (
+      {({data, coverage}, isCurrent) => (
         <div class={coverage.partial ? 'answer partial' : 'answer'}>
           {coverage.partial && (
             <p class="notice warn" role="alert">
@@ -87,10 +86,7 @@ export function Answered<T, E>({loaded, quiet, children}: Props<T, E>) {
           {coverage.warnings.map((warning) => (
             <p class="notice warn">{clip(warning, 500)}</p>
           ))}
-          {children(data, coverage, compared?.earlier)}
-          {compared?.notes.map((note) => (
-            <NotCompared text={note} />
-          ))}
+          {children(data, coverage)}
           {!quiet && coverage.since === undefined && <Footnote {...{coverage, isCurrent}} />}
         </div>
       )}
@@ -110,9 +106,6 @@ function Footnote({coverage, isCurrent}: {coverage: Coverage; isCurrent: boolean
     </p>
   );
 }
-
-/** NotCompared says what a panel's comparison lacks. */
-export const NotCompared = ({text}: {text: string}) => <p class="summary uncompared">{clip(text, 500)}</p>;
 
 /** Unfiltered names the variables whose choices a panel does not follow. */
 export function Unfiltered({fields}: {fields: string[]}) {

@@ -29,8 +29,6 @@ interface Props extends PlotProps {
   seriesKey: string;
   yRange(min: number, max: number): [number, number];
   yLabel?(value: number): string;
-  /** The room for those labels, in pixels. */
-  yWidth?: number;
   /** The distances that ticks may have. */
   ySteps?: number[];
   dragsY?: boolean;
@@ -99,7 +97,7 @@ function draggedBox(plot: uPlot, {period, dragsY}: Props): Box {
 }
 
 export function Plot(props: Props) {
-  const {height = 200, yWidth = 48, data, seriesKey} = props;
+  const {height = 200, data, seriesKey} = props;
   const element = useRef<HTMLDivElement>(null);
   const instance = useRef<uPlot | null>(null);
   const latest = useRef(props);
@@ -141,7 +139,7 @@ export function Plot(props: Props) {
         },
         {
           ...axis,
-          size: yWidth,
+          size: 48,
           space: 24,
           ...(props.ySteps && {incrs: props.ySteps}),
           grid: {stroke: () => themeColor('grid'), width: 1},
@@ -170,7 +168,7 @@ export function Plot(props: Props) {
     <div class="plot" role="img" aria-label="Chart over time">
       <div ref={element} />
       {tooltip && (
-        <div class={cursor.isRight ? 'tooltip right' : 'tooltip'} style={{left: `${cursor.left + yWidth}px`}}>
+        <div class={cursor.isRight ? 'tooltip right' : 'tooltip'} style={{left: `${cursor.left + 48}px`}}>
           {tooltip}
         </div>
       )}

@@ -1,12 +1,11 @@
 import type {ComponentChildren} from 'preact';
 import {useEffect, useLayoutEffect, useRef, useState} from 'preact/hooks';
 import type {Column} from '../api';
-import {format, hasFormat, type Display} from '../display';
 import {useAction} from '../hooks';
 import type {Filter} from '../search';
 import {isNameable} from '../sql';
 import {agreesToLose} from '../unsaved';
-import {clip, figure, isNumber, label, type Value} from '../values';
+import {clip, figure, label, type Value} from '../values';
 import {Failure} from './Answered';
 
 interface SelectProps {
@@ -157,14 +156,8 @@ export function Table({heads, children}: {heads: string[]; children: ComponentCh
 }
 
 /** Cell shows all of a long value once it is clicked. */
-function Cell({value, display}: {value: Value; display?: Display}) {
+function Cell({value}: {value: Value}) {
   const [open, setOpen] = useState(false);
-  if (isNumber(value) && hasFormat(display))
-    return (
-      <td class="mono" title={String(value)}>
-        {format(value, display)}
-      </td>
-    );
   if (value === null) return <td class="mono muted">NULL</td>;
   if (!/.{60}|\n/.test(String(value))) return <td class="mono">{label(value)}</td>;
   const toggle = () => setOpen(getSelection()?.toString() ? open : !open);
@@ -177,15 +170,14 @@ function Cell({value, display}: {value: Value; display?: Display}) {
 
 const maxRows = 500;
 
-/** RowsTable applies display to the last column alone, since the others are often keys, such as a status. */
-export function RowsTable({columns, rows, display}: {columns: Column[]; rows: Value[][]; display?: Display}) {
+export function RowsTable({columns, rows}: {columns: Column[]; rows: Value[][]}) {
   return (
     <>
       <Table heads={columns.map((column) => column.name)}>
         {rows.slice(0, maxRows).map((row) => (
           <tr>
-            {row.map((value, i) => (
-              <Cell value={value} display={i === row.length - 1 ? display : undefined} />
+            {row.map((value) => (
+              <Cell value={value} />
             ))}
           </tr>
         ))}

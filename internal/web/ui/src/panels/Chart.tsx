@@ -1,105 +1,82 @@
 // A search's measures over time.
 import {Answered, Nothing} from '../components/Answered';
-import {Change} from '../components/Change';
 import type {OnFilter} from '../components/controls';
 import type {Box} from '../components/Plot';
-import {otherColor, palette, TimeChart, type Points, type Series} from '../components/TimeChart';
-import {displayOf, type Display} from '../display';
-import {ifWhole, type Earlier} from '../earlier';
+import {otherColor, palette, TimeChart, type Series} from '../components/TimeChart';
 import {useAnswers, type Ask, type Clock} from '../hooks';
-import {describeMeasure, describeValues, measuresOf, type Filter, type Search} from '../search';
-import {bucketSQL, groupsOf, groupSQL, intervalSQL, measureSQL, placesOf, rangeSQL, sourceSQL, topSQL} from '../sql';
+import {describeMeasure, groupingsOf, measuresOf, type Filter, type Search} from '../search';
+import {bucketSQL, filterSQL, intervalSQL, measureSQL, placesOf, rangeSQL, sourceSQL, topSQL} from '../sql';
 import {bucketsOf, formatDuration, type Period} from '../time';
-import {several, type Numeric} from '../values';
+import {label, several, toJSON} from '../values';
 
 export interface ChartProps {
   search: Search;
   clock: Clock;
-  display?: Display;
   height?: number;
   selection?: Box;
   onDrag?(box: Box): void;
   onFilter?: OnFilter;
 }
 
-/** A Column has one measure's values for each group, and last for all other events. */
-interface Column {
-  points: Points[];
-  hasOthers: boolean;
-  total: number;
+/** topGroups finds those that get a series, each as its filters. Their order ignores their rank, so that colours stay as ranks change. */
+async function topGroups(ask: Ask, search: Search, period: Period): Promise<Filter[][]> {
+  if (!search.by) return [];
+  const {rows} = await ask(topSQL({...search, also: undefined}, period, palette.length));
+  const groups = rows.map((row) => groupingsOf(search).map((field, i): Filter => ({field, op: '=', value: row[i]})));
+  return groups.sort((a, b) => (toJSON(a) < toJSON(b) ? -1 : 1));
 }
 
-/** loadColumns reads a period that lies shift before the one that is drawn, in buckets that are moved as far. */
-async function loadColumns(ask: Ask, search: Search, groups: Filter[][], period: Period, shift = 0) {
-  const {step} = period;
-  const times = bucketsOf({from: period.from + shift, to: period.to + shift, step});
-  const keys = [bucketSQL(intervalSQL(step), (step - (shift % step)) % step), ...(groups.length > 0 ? [groupSQL(groups)] : [])];
-  const selected = [...keys, ...measuresOf(search).map(measureSQL)].join(', ');
-  const answer = await ask(`SELECT ${selected}\n${sourceSQL(search, rangeSQL(period))}\nGROUP BY ${placesOf(keys)}`);
-  const columns = measuresOf(search).map((measure, place) => {
-    // A bucket without a row has a count of zero only if every shard has answered.
-    const blank = (): Points => times.map(() => (measure.measure === 'count' && !answer.partial ? 0 : null));
-    const column: Column = {points: [...groups.map(blank), blank()], hasOthers: false, total: 0};
-    for (const row of answer.rows) {
-      const [time, index, value] = [row[0], groups.length > 0 ? row[1] : null, row[keys.length + place]];
-      if (typeof value === 'string' || typeof value === 'boolean')
-        throw new Error(`${measure.of} holds values that are not numbers.`);
-      const bucket = (Date.parse(time as string) + shift - times[0]) / step;
-      column.points[index === null ? groups.length : Number(index)][bucket] = value as Numeric | null;
-      column.hasOthers ||= index === null;
-      column.total += Number(value);
-    }
-    return column;
-  });
-  return {times, columns, isEmpty: answer.rows.length === 0};
+/** seriesSQL gives the index of an event's group, or NULL if that is not among the top. */
+function seriesSQL(groups: Filter[][]): string {
+  return `CASE ${groups.map((filters, i) => `WHEN ${filters.map((filter) => filterSQL(filter)).join(' AND ')} THEN ${i}`).join(' ')} END`;
 }
 
 // Two plain statements are used in place of one with a subquery, which could not be answered in part.
 // Whatever happens between them, each event is in exactly one series.
 async function loadCharts(ask: Ask, search: Search, period: Period) {
-  const top = search.by ? (await ask(topSQL({...search, also: undefined}, period, palette.length))).rows : [];
-  const groups = groupsOf(search, top);
-  return {groups, measures: measuresOf(search), isSplit: !!search.by, ...(await loadColumns(ask, search, groups, period))};
-}
+  const [groups, measures] = [await topGroups(ask, search, period), measuresOf(search)];
+  const keys = [bucketSQL(intervalSQL(period.step)), ...(groups.length > 0 ? [seriesSQL(groups)] : [])];
+  const columns = [...keys, ...measures.map(measureSQL)].join(', ');
+  const answer = await ask(`SELECT ${columns}\n${sourceSQL(search, rangeSQL(period))}\nGROUP BY ${placesOf(keys)}`);
 
-type Charts = Awaited<ReturnType<typeof loadCharts>>;
-
-function seriesOf(
-  {groups, measures, isSplit, times, columns}: Charts,
-  place: number,
-  earlier?: Earlier<{columns: Column[]}>,
-): Series[] {
-  const [present, past] = [columns[place], earlier?.data.columns[place]];
-  const pointsOf = (i: number) => ({
-    values: present.points[i],
-    earlier:
-      past && times.map((time, bucket) => (time < (earlier!.since ?? -Infinity) ? null : (past.points[i][bucket] ?? null))),
+  const times = bucketsOf(period);
+  const charts = measures.map((measure, column) => {
+    const isCount = measure.measure === 'count';
+    // A bucket without a row has a count of zero only if every shard has answered.
+    const blank = () => times.map(() => (isCount && !answer.partial ? 0 : null));
+    const nameOf = (filters: Filter[]) => filters.map(({value}) => label(value)).join(' · ');
+    const series: Series[] = groups.map((filters, i) => ({name: nameOf(filters), color: palette[i], values: blank(), filters}));
+    const rest: Series = search.by
+      ? {name: '(other)', color: otherColor, values: blank()}
+      : {name: describeMeasure(measure), color: palette[0], values: blank()};
+    let total = 0;
+    for (const row of answer.rows) {
+      const [time, index, value] = [row[0], groups.length > 0 ? row[1] : null, row[keys.length + column]];
+      if (typeof value === 'string' || typeof value === 'boolean')
+        throw new Error(`${measure.of} holds values that are not numbers.`);
+      const owner = index === null ? rest : series[Number(index)];
+      owner.values[(Date.parse(time as string) - times[0]) / period.step] = value === null ? null : Number(value);
+      if (!series.includes(owner)) series.push(owner);
+      total += Number(value);
+    }
+    return {series, total, isCount, measure: describeMeasure(measure)};
   });
-  const top = groups.map((filters, i) => ({
-    name: filters.map(describeValues).join(' · '),
-    color: palette[i],
-    filters,
-    ...pointsOf(i),
-  }));
-  const rest = isSplit ? {name: '(other)', color: otherColor} : {name: describeMeasure(measures[place]), color: palette[0]};
-  return present.hasOthers || past?.hasOthers ? [...top, {...rest, ...pointsOf(groups.length)}] : top;
+  return {times, charts, isEmpty: answer.rows.length === 0};
 }
 
-export function Chart({search, clock, display, ...rest}: ChartProps & {threshold?: number}) {
+export function Chart({search, clock, ...rest}: ChartProps & {threshold?: number}) {
   const loaded = useAnswers(
     {...search, columns: []},
     clock,
     (ask, period) => loadCharts(ask, search, period),
     search.unknown_fields,
     true,
-    {compare: display?.compare, load: (ask, period, {groups}, shift) => loadColumns(ask, search, groups, period, shift)},
   );
   return (
     <Answered loaded={loaded}>
-      {(charts, coverage, earlier) => {
-        const {times, measures, columns} = charts;
+      {({times, charts, isEmpty}, coverage) => {
         const {period, partial} = coverage;
-        if (charts.isEmpty && (!earlier || earlier.data.isEmpty)) {
+        if (isEmpty) {
           const namesValue = search.words.includes(':') || search.filters.some((filter) => filter.op === ':' && !filter.not);
           return (
             <>
@@ -110,8 +87,7 @@ export function Chart({search, clock, display, ...rest}: ChartProps & {threshold
             </>
           );
         }
-        return measures.map((measure, place) => {
-          const [series, {total}, isCount] = [seriesOf(charts, place, earlier), columns[place], measure.measure === 'count'];
+        return charts.map(({series, total, isCount, measure}) => {
           // A rule compares each value with its threshold, and never the rest taken together.
           const drawn = series.filter((s) => s.filters || !search.by || rest.threshold === undefined);
           return (
@@ -120,22 +96,14 @@ export function Chart({search, clock, display, ...rest}: ChartProps & {threshold
                 {isCount ? (
                   <b>{`${partial || coverage.since !== undefined ? 'at least ' : ''}${several(total, 'event')}`}</b>
                 ) : (
-                  describeMeasure(measure)
+                  measure
                 )}{' '}
                 in buckets of {formatDuration(period.step)}
-                {isCount && earlier && ifWhole(earlier) && (
-                  <>
-                    {' · '}
-                    <Change present={total} earlier={earlier.data.columns[place].total} name={earlier.name} />
-                  </>
-                )}
                 {drawn.length < series.length && `. Only the top ${drawn.length} values are drawn.`}
               </p>
               <TimeChart
                 {...{times, period, coverage}}
                 series={drawn}
-                display={displayOf(measure, measures, display)}
-                earlierName={earlier?.name}
                 stacked={isCount && rest.threshold === undefined}
                 {...rest}
               />

@@ -3,9 +3,9 @@ import {inTurn, type Field} from '../api';
 import {Answered} from '../components/Answered';
 import {FilterButtons, type OnFilter} from '../components/controls';
 import {useAnswers, type Ask, type Clock} from '../hooks';
-import {describeValues, type Filter, type Search} from '../search';
+import type {Filter, Search} from '../search';
 import {filterSQL, name, rangeSQL, sourceSQL} from '../sql';
-import {messageOf, percent, several, type Value} from '../values';
+import {label, messageOf, percent, several, type Value} from '../values';
 
 const maxFields = 60;
 const valuesPerField = 4;
@@ -129,9 +129,9 @@ function FieldDifferences({found, onFilter}: {found: Difference[]; onFilter: OnF
       {found.map(({filter, inside, outside}) => (
         <div class="difference-value">
           <div class="row">
-            <span class="grow clip mono" title={describeValues(filter)}>
+            <span class="grow clip mono" title={label(filter.value)}>
               {filter.op === '>' && '> '}
-              {describeValues(filter)}
+              {label(filter.value)}
             </span>
             <FilterButtons filter={filter} onFilter={onFilter} />
             <span>

@@ -3,13 +3,12 @@ import {useState} from 'preact/hooks';
 import type {Answer} from '../api';
 import {Answered, Nothing} from '../components/Answered';
 import {FilterButtons, Table, type OnFilter} from '../components/controls';
-import {formatValue} from '../display';
 import {loadDerived} from '../fields';
 import {useAnswers, type Clock} from '../hooks';
-import {href, searchChanges} from '../link';
-import {readSearch, type Search} from '../search';
+import {href} from '../link';
+import type {Search} from '../search';
 import {name, rangeSQL, sourceSQL} from '../sql';
-import {clip, digestOf, label, toJSON, type Value} from '../values';
+import {clip, label, toJSON, type Value} from '../values';
 import {SpanEvents, spanEventsOf} from './SpanEvents';
 
 /** An event is a Map, since a field may have any name, "__proto__" too. */
@@ -25,30 +24,7 @@ export const messageFieldOf = (event: LogEvent) => ['message', 'body', 'msg'].fi
 
 export const headsOf = ({columns}: Search) => ['Time (UTC)', ...(columns.length > 0 ? columns : ['Event'])];
 
-export const maxEvents = 1000;
-
-/** selectionSQL is what follows SELECT for a list of events with some derived fields. */
-export const selectionSQL = (derived: string[]) => ['*', ...derived.map(name)].join(', ');
-
-/** markOfEvent tells an event from others of its time, in a link. */
-export function markOfEvent(event: LogEvent): string {
-  const fields = [...event.keys()].filter((field) => field !== 'time' && event.get(field) !== null);
-  return digestOf(fields.sort().map((field) => [field, event.get(field)]));
-}
-
-const isSpan = (event: LogEvent) => event.has('span_id') && event.has('duration_ms') && event.has('name');
-
-/** These name where an event comes from, the narrowest first. Most are OpenTelemetry's. */
-const sourceFields = [
-  'k8s.pod.name',
-  'container.id',
-  'service.instance.id',
-  'host.name',
-  'host',
-  'hostname',
-  'service.name',
-  'service',
-];
+const maxEvents = 1000;
 
 interface Props {
   search: Search;
@@ -67,7 +43,7 @@ export function Events({search, clock, within, pageSize = 100, onFilter}: Props)
     clock,
     async (ask, period) => {
       const source = sourceSQL(search, rangeSQL(period), ...(within ? [within] : []));
-      const selected = selectionSQL(await loadDerived(dataset, columns));
+      const selected = ['*', ...(await loadDerived(dataset, columns)).map(name)].join(', ');
       const events = eventsOf(await ask(`SELECT ${selected}\n${source}\nORDER BY time DESC LIMIT ${limit + 1}`));
       return {events: events.slice(0, limit), hasMore: events.length > limit};
     },
@@ -103,7 +79,7 @@ export function Events({search, clock, within, pageSize = 100, onFilter}: Props)
 }
 
 /** keysOf names each event by its content, so that an open row stays with its event as others arrive. */
-export function keysOf(events: LogEvent[]): string[] {
+function keysOf(events: LogEvent[]): string[] {
   const seen = new Map<string, number>();
   return events.map((event) => {
     const content = toJSON([...event]);
@@ -112,26 +88,12 @@ export function keysOf(events: LogEvent[]): string[] {
   });
 }
 
-interface RowProps {
-  event: LogEvent;
-  search: Search;
-  /** It is the event that a list is centred on. */
-  isOrigin?: boolean;
-  onFilter?: OnFilter;
-}
-
-export function EventRow({event, search, isOrigin, onFilter}: RowProps) {
+export function EventRow({event, search, onFilter}: {event: LogEvent; search: Search; onFilter?: OnFilter}) {
   const [open, setOpen] = useState(false);
   const toggle = () => setOpen(getSelection()?.toString() ? open : !open);
   return (
     <>
-      <tr
-        class={isOrigin ? 'event origin' : 'event'}
-        tabIndex={0}
-        aria-expanded={open}
-        onClick={toggle}
-        onKeyDown={(e) => e.key === 'Enter' && toggle()}
-      >
+      <tr class="event" tabIndex={0} aria-expanded={open} onClick={toggle} onKeyDown={(e) => e.key === 'Enter' && toggle()}>
         <td class="mono muted">{new Date(timeOf(event)).toISOString().slice(5, 23).replace('T', ' ')}</td>
         {search.columns.map((column) => (
           <td class="mono">{event.has(column) && label(event.get(column)!)}</td>
@@ -142,16 +104,11 @@ export function EventRow({event, search, isOrigin, onFilter}: RowProps) {
         <tr data-pauses-refresh>
           <td colSpan={1 + Math.max(1, search.columns.length)} class="opened">
             <EventDetail event={event} onFilter={onFilter} />
-            <div class="row">
-              <a class="button" href={aroundLink(event, search)}>
-                Show the events around it
+            {typeof event.get('trace_id') === 'string' && (
+              <a class="button" href={traceLink(event, search.dataset)}>
+                Show the trace
               </a>
-              {typeof event.get('trace_id') === 'string' && (
-                <a class="button" href={traceLink(event, search.dataset)}>
-                  Show the trace
-                </a>
-              )}
-            </div>
+            )}
           </td>
         </tr>
       )}
@@ -159,37 +116,23 @@ export function EventRow({event, search, isOrigin, onFilter}: RowProps) {
   );
 }
 
-function aroundLink(event: LogEvent, {dataset, columns, unknown_fields}: Search): string {
-  const field = sourceFields.find((field) => event.has(field));
-  const filters = field ? [{field, op: '=', value: event.get(field)}] : [];
-  const search = readSearch({dataset, columns, unknown_fields, filters});
-  return href({view: 'around', ...searchChanges(search), at: timeOf(event), mark: markOfEvent(event)});
-}
-
 function traceLink(event: LogEvent, dataset: string): string {
+  const isSpan = event.has('span_id') && event.has('duration_ms') && event.has('name');
   return href({
     view: 'trace',
-    dataset: isSpan(event) ? dataset : 'traces',
-    logs: isSpan(event) ? '' : dataset,
+    dataset: isSpan ? dataset : 'traces',
+    logs: isSpan ? '' : dataset,
     trace: event.get('trace_id') as string,
     at: timeOf(event),
   });
 }
 
-/** Summary leads with a span's name, service and duration, and with any other event's message. */
 function Summary({event}: {event: LogEvent}) {
-  const leading = isSpan(event)
-    ? ['name', ['service.name', 'service'].find((field) => event.has(field)), 'duration_ms']
-    : [messageFieldOf(event)];
-  const [title, service, duration] = leading.map((field) => (field === undefined ? undefined : event.get(field)));
-  const others = [...event].filter(([field]) => field !== 'time' && !leading.includes(field));
+  const message = messageFieldOf(event);
+  const others = [...event].filter(([field]) => field !== 'time' && field !== message);
   return (
     <td class="mono summary-cell">
-      {title !== undefined && (
-        <b class={isSpan(event) && event.get('status_code') === 'error' ? 'bad' : undefined}>{label(title)}</b>
-      )}
-      {service !== undefined && <b class="service">{label(service)}</b>}
-      {duration !== undefined && <b>{formatValue(duration, {unit: 'ms'})}</b>}
+      {message && <b>{label(event.get(message)!)}</b>}
       {others.slice(0, 20).map(([field, value]) => (
         <span>
           <i>{field}</i> {label(value)}

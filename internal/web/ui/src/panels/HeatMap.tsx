@@ -2,12 +2,11 @@
 import type uPlot from 'uplot';
 import {Answered, Nothing} from '../components/Answered';
 import {fillBox, Plot, type Box} from '../components/Plot';
-import {axisOf, format} from '../display';
 import {useAnswers, type Ask} from '../hooks';
 import type {Search} from '../search';
 import {bucketSQL, intervalSQL, rangeSQL, rowsPerDecade, rowSQL, sourceSQL} from '../sql';
 import {floorTo, formatTime, type Period} from '../time';
-import {several} from '../values';
+import {compact, figure, several} from '../values';
 import type {ChartProps} from './Chart';
 
 /** boundOf is the least value in a row. */
@@ -32,8 +31,7 @@ async function loadCells(ask: Ask, search: Search, period: Period) {
   return map;
 }
 
-export function HeatMap({search, clock, display, ...rest}: ChartProps) {
-  const {yLabel, yWidth} = axisOf(display);
+export function HeatMap({search, clock, ...rest}: ChartProps) {
   const loaded = useAnswers(
     {...search, columns: [], by: ''},
     clock,
@@ -58,7 +56,7 @@ export function HeatMap({search, clock, display, ...rest}: ChartProps) {
           return (
             <>
               <b>{formatTime(cell.time)}</b>
-              {several(cell.count, 'event')} from {format(boundOf(cell.row), display)} to {format(boundOf(cell.row + 1), display)}
+              {several(cell.count, 'event')} from {figure(boundOf(cell.row))} to {figure(boundOf(cell.row + 1))}
             </>
           );
         };
@@ -77,10 +75,9 @@ export function HeatMap({search, clock, display, ...rest}: ChartProps) {
                   [low, high],
                 ]}
                 series={[{paths: () => null, points: {show: false}}]}
-                seriesKey={`heat map ${display?.unit}`}
+                seriesKey="heat map"
                 yRange={() => [low, high]}
-                yLabel={(row) => yLabel(boundOf(row))}
-                yWidth={yWidth}
+                yLabel={(row) => compact(boundOf(row))}
                 ySteps={[1, 2, 4, 12, 24, 60, 120, 600, 2400]}
                 dragsY
               />

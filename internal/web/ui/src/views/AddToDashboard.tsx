@@ -14,14 +14,12 @@ import {
   type Content,
   type Panel,
 } from '../dashboard';
-import {leadOf, type Display} from '../display';
 import {useLoad} from '../hooks';
 import {go, rangeChanges, rangeOf, searchOf, type Link} from '../link';
 import type {PromQuery} from '../promql';
 import {changedByOthers, noRevision, unlessMissing} from '../saved';
-import {measuresOf, type Search} from '../search';
+import type {Search} from '../search';
 import {choiceChanges, follows} from '../variables';
-import {checkedDisplay, DisplayFields} from './DisplayFields';
 
 type Source = Search | PromQuery | string;
 
@@ -60,13 +58,6 @@ function placeFor(panels: Panel[], title: string, opened?: Opened): number {
   throw new Error('Choose another title.');
 }
 
-/** displayIn gives that of the panel which was opened. Its unit stays only while the search measures the same. */
-function displayIn(link: Link, content: Content): Display {
-  const isSame = !('search' in content) || link.get('unit_of') === leadOf(measuresOf(content.search));
-  const [unit, compare] = [(isSame && link.get('unit')) || undefined, link.get('compare') ?? undefined];
-  return {unit, compare, decimals: link.has('decimals') ? Number(link.get('decimals')) : undefined};
-}
-
 export function AddToDashboard({link, source, onClose}: {link: Link; source: Source; onClose(): void}) {
   const existing = useLoad([], listDashboards);
   const [name, setName] = useState(link.get('dashboard') ?? '');
@@ -77,11 +68,8 @@ export function AddToDashboard({link, source, onClose}: {link: Link; source: Sou
   const madeUp = 'search' in content ? titleOf(content.kind, content.search) : '';
   const [ownTitle, setOwnTitle] = useState(link.has('made_up') ? null : link.get('panel'));
   const title = ownTitle ?? madeUp;
-  const [ownDisplay, setOwnDisplay] = useState<Display>();
-  const display = ownDisplay ?? displayIn(link, content);
 
   const save = async () => {
-    const checked = checkedDisplay(display);
     const opened =
       link.has('mark') && name === link.get('dashboard') ? {mark: link.get('mark'), title: link.get('panel')} : undefined;
     const found = await loadDashboard(name).catch(unlessMissing);
@@ -96,7 +84,7 @@ export function AddToDashboard({link, source, onClose}: {link: Link; source: Sou
     // Under a new title of the user's own it is a new panel, unless they take the title of another.
     const isRenamed = ownTitle !== null && title !== opened?.title;
     const same = placeFor(dashboard.panels, title, found && !isRenamed ? opened : undefined);
-    const panel: Panel = {title, width: dashboard.panels[same]?.width ?? 6, ...content, ...checked};
+    const panel: Panel = {title, width: dashboard.panels[same]?.width ?? 6, ...content};
     // A choice goes back to its variable. On a dashboard without that variable it stays a filter, or the figures would change.
     if ('search' in panel) {
       panel.search = {...panel.search, filters: panel.search.filters.filter((filter) => !follows(filter, dashboard.variables))};
@@ -127,7 +115,6 @@ export function AddToDashboard({link, source, onClose}: {link: Link; source: Sou
       <Labelled text="Title">
         <Input name="title" value={title} onInput={setOwnTitle} required />
       </Labelled>
-      <DisplayFields display={display} onChange={setOwnDisplay} />
     </Dialog>
   );
 }

@@ -247,7 +247,7 @@ function RuleDetail({rule, revision, changes, silences, link, onEdit, onSilence,
         ?.filter((target) => target.error)
         .map((target) => (
           <p class="notice warn">
-            {target.name ?? target.url ?? target.type} has yet to take {several(target.changes, 'change')}: {target.error}
+            {target.url ?? target.type} has yet to take {several(target.changes, 'change')}: {target.error}
           </p>
         ))}
       {rule.alerts.length > 0 && (

@@ -14,18 +14,17 @@ import {
   type Panel,
 } from '../dashboard';
 import {checkNames} from '../fields';
-import {useAction, useClock, useLoad, useTick, type Clock} from '../hooks';
-import {go, href, rangeOf, type Link} from '../link';
+import {useAction, useAnswers, useClock, useHasPassed, useLoad, useTick, type Clock} from '../hooks';
+import {change, go, href, rangeOf, type Link} from '../link';
 import {useMayEdit} from '../rights';
 import {deleteSeen, loadRevised, noRevision, storedDashboard, type Revised} from '../saved';
 import {readSearch} from '../search';
+import {topSQL} from '../sql';
 import {formatStamp} from '../time';
 import {useUnsaved} from '../unsaved';
-import {clip, messageOf, parseJSON, toJSON} from '../values';
-import {chosenFilters, type Variable} from '../variables';
-import {DisplayDialog} from './DisplayFields';
+import {clip, label, messageOf, parseJSON, toJSON} from '../values';
+import {chosenFilters, parameterOf, type Variable} from '../variables';
 import {PanelView} from './PanelView';
-import {VariablePicker} from './VariablePicker';
 
 export function Dashboards({link}: {link: Link}) {
   const name = link.get('dashboard');
@@ -293,9 +292,44 @@ function VariableDialog({dataset, onAdd, onClose}: {dataset: string; onAdd(varia
   );
 }
 
+const maxChoices = 200;
+
+function VariablePicker({field, datasets, link, clock}: {field: string; datasets: string[]; link: Link; clock: Clock}) {
+  const searches = datasets.map((dataset) => readSearch({dataset, by: field}));
+  const {
+    value: found,
+    error,
+    dueAt,
+    paused,
+  } = useAnswers(searches, clock, (ask, period) =>
+    Promise.all(searches.map((search) => ask(topSQL(search, period, maxChoices)))),
+  );
+  const isLate = useHasPassed(dueAt) && !paused;
+  const values = found?.data.flatMap(({rows}) => rows.map(([value]) => value)) ?? [];
+  const options = [...new Map(values.map((value) => [toJSON(value), label(value)]))].sort(([, a], [, b]) => a.localeCompare(b));
+  const parameter = parameterOf(field);
+  return (
+    <label class="row variable" title={`It filters the panels over ${datasets.join(' and ')}`}>
+      {field}
+      <Select
+        name={parameter}
+        value={link.get(parameter) ?? ''}
+        options={[['', 'All'], ...options]}
+        onChange={(v) => change({[parameter]: v})}
+      />
+      {found?.data.some(({rows}) => rows.length === maxChoices) && <span>top {maxChoices}</span>}
+      {isLate && !error && <span class="badge warn">{found ? 'choices are not current' : 'loading choices'}</span>}
+      {(error || found?.coverage.partial) && (
+        <span class="badge warn" title={error}>
+          choices are missing{error && `: ${clip(error, 120)}`}
+        </span>
+      )}
+    </label>
+  );
+}
+
 function PanelEditor({panels, index, onChange}: {panels: Panel[]; index: number; onChange(panels: Panel[]): void}) {
   const panel = panels[index];
-  const [isFormatting, setFormatting] = useState(false);
   const moveTo = (place: number) => onChange(panels.toSpliced(index, 1).toSpliced(place, 0, panel));
   const rename = () => onChange(panels.with(index, {...panel, title: prompt('Title', panel.title) ?? panel.title}));
   const widths: [string, string][] = [
@@ -320,14 +354,6 @@ function PanelEditor({panels, index, onChange}: {panels: Panel[]; index: number;
         →
       </button>
       <button onClick={rename}>Rename</button>
-      {panel.kind !== 'unreadable' && <button onClick={() => setFormatting(true)}>Figures</button>}
-      {isFormatting && (
-        <DisplayDialog
-          panel={panel}
-          onChange={(changed) => onChange(panels.with(index, changed))}
-          onClose={() => setFormatting(false)}
-        />
-      )}
       {panel.unknownKeys && (
         <button onClick={() => onChange(panels.with(index, withoutUnknownKeys(panel)))}>Remove unknown keys</button>
       )}

@@ -3,7 +3,6 @@ import {useEffect, useLayoutEffect, useRef, useState} from 'preact/hooks';
 import {listDatasets, type Field} from '../api';
 import {Await, Failure} from '../components/Answered';
 import {NotRun, Remarks} from '../components/Checked';
-import {Chips} from '../components/Chips';
 import {Input, Select, submitting, Tabs, useDraft, type OnFilter} from '../components/controls';
 import type {Box} from '../components/Plot';
 import {isLive, RangePicker} from '../components/RangePicker';
@@ -17,7 +16,7 @@ import {TopValues} from '../panels/figures';
 import {boundOf, HeatMap} from '../panels/HeatMap';
 import {Tail} from '../panels/Tail';
 import {useMayEdit} from '../rights';
-import {withFilters, withParts, withTyped, type Search} from '../search';
+import {describeFilter, withFilters, withParts, withTyped, type Search} from '../search';
 import {editableSQL, isNameable, rangeSQL, rowSQL} from '../sql';
 import {formatInterval} from '../time';
 import {clip, figure, toJSON} from '../values';
@@ -100,7 +99,7 @@ function Dataset({link}: {link: Link}) {
             options={datasets}
             onChange={(dataset) => go({dataset, ...rangeChanges(clock.range)})}
           />
-          <Chips search={search} onChange={setSearch} />
+          <Chips search={search} />
         </div>
         <RangePicker link={link} clock={clock} />
       </div>
@@ -205,6 +204,23 @@ function SearchBar({search, checked, fields = [], applyTyped, onUnchanged}: Sear
       <Failure error={condition.error} />
     </form>
   );
+}
+
+function Chips({search}: {search: Search}) {
+  return search.filters.map((filter) => (
+    <span class={filter.not ? 'chip not' : 'chip'}>
+      <button
+        title="Invert"
+        onClick={() => setSearch(withFilters(search, [{...filter, not: !filter.not || undefined, variableOf: undefined}]))}
+      >
+        {filter.variableOf && <i>variable </i>}
+        {clip(describeFilter(filter), 80)}
+      </button>
+      <button title="Remove" onClick={() => setSearch({...search, filters: search.filters.filter((other) => other !== filter)})}>
+        ×
+      </button>
+    </span>
+  ));
 }
 
 function SelectionChip({box}: {box: Box}) {

@@ -1,10 +1,9 @@
 // One panel of a dashboard.
 import {useState} from 'preact/hooks';
-import {Failure, NotCompared, Unfiltered} from '../components/Answered';
+import {Failure, Unfiltered} from '../components/Answered';
 import {WithChecked} from '../components/Checked';
 import type {OnFilter} from '../components/controls';
 import {markOf, titleOf, unknownKeysOfPanel, type Panel, type SearchKind} from '../dashboard';
-import {leadOf, type Display} from '../display';
 import type {Clock} from '../hooks';
 import {go, href, rangeChanges, searchChanges, setRange, type Changes, type Link} from '../link';
 import {Chart} from '../panels/Chart';
@@ -14,7 +13,7 @@ import {HeatMap} from '../panels/HeatMap';
 import {Series} from '../panels/Series';
 import {Statement} from '../panels/Statement';
 import {promChanges} from '../promql';
-import {describeEvents, measuresOf, withFilters, type Filter, type Search} from '../search';
+import {describeEvents, withFilters, type Filter, type Search} from '../search';
 import {toJSON} from '../values';
 import {ignoredFields} from '../variables';
 
@@ -52,12 +51,7 @@ function PanelContent({panel, chosen, link, clock}: Props) {
       </>
     );
   }
-  const {unit, decimals, compare} = panel;
-  const display = {unit, decimals, compare};
   const origin = {
-    ...display,
-    decimals: decimals?.toString(),
-    unit_of: 'search' in panel && unit ? leadOf(measuresOf(panel.search)) : '',
     dashboard: link.get('dashboard')!,
     panel: panel.title,
     mark: markOf(panel),
@@ -73,7 +67,7 @@ function PanelContent({panel, chosen, link, clock}: Props) {
     return (
       <>
         {heading({view: 'sql', sql: panel.sql, filter: chosen.map((filter) => toJSON(filter))}, panel.sql)}
-        <Statement {...{clock, display}} sql={panel.sql} variables={chosen} only={panel.kind === 'table' ? 'table' : 'chart'} />
+        <Statement sql={panel.sql} clock={clock} variables={chosen} only={panel.kind === 'table' ? 'table' : 'chart'} />
       </>
     );
   }
@@ -86,7 +80,7 @@ function PanelContent({panel, chosen, link, clock}: Props) {
           {...promChanges(query), tab: asTable ? 'table' : '', filter: chosen.map((filter) => toJSON(filter))},
           panel.promql,
         )}
-        <Series {...{query, clock, display, asTable}} variables={chosen} />
+        <Series {...{query, clock, asTable}} variables={chosen} />
       </>
     );
   }
@@ -97,7 +91,6 @@ function PanelContent({panel, chosen, link, clock}: Props) {
   const caption = titleOf(panel.kind, search);
   const isBare =
     panel.kind === 'top' || (panel.kind === 'number' && (search.measure !== 'count' || search.by !== '' || !!search.also));
-  const isIncomparable = panel.kind === 'events' || (panel.kind === 'chart' && search.measure === 'heatmap');
   return (
     <>
       {isBare && caption !== panel.title && (
@@ -109,23 +102,22 @@ function PanelContent({panel, chosen, link, clock}: Props) {
       {heading({...searchChanges(search), made_up: caption === panel.title ? 'title' : ''}, describeEvents(search))}
       <Unfiltered fields={ignoredFields(chosen, applied)} />
       <WithChecked search={search} refreshes={clock.refreshes}>
-        {(checked) => <Drawn kind={panel.kind} search={checked} {...{clock, display}} />}
+        {(checked) => <Drawn kind={panel.kind} search={checked} clock={clock} />}
       </WithChecked>
-      {compare && isIncomparable && <NotCompared text="A heat map or a list of events is not compared with an earlier period." />}
     </>
   );
 }
 
-function Drawn({kind, search, clock, display}: {kind: SearchKind; search: Search; clock: Clock; display: Display}) {
+function Drawn({kind, search, clock}: {kind: SearchKind; search: Search; clock: Clock}) {
   const onFilter: OnFilter = (filter) => go({...searchChanges(withFilters(search, [filter])), ...rangeChanges(clock.range)});
   const Drawing = search.measure === 'heatmap' ? HeatMap : Chart;
   switch (kind) {
     case 'chart':
-      return <Drawing {...{search, clock, display, onFilter}} height={170} onDrag={setRange} />;
+      return <Drawing {...{search, clock, onFilter}} height={170} onDrag={setRange} />;
     case 'number':
-      return <Total {...{search, clock, display}} />;
+      return <Total {...{search, clock}} />;
     case 'top':
-      return <TopValues {...{search, clock, display, onFilter}} />;
+      return <TopValues {...{search, clock, onFilter}} />;
     case 'events':
       return <Events {...{search, clock, onFilter}} pageSize={20} />;
   }

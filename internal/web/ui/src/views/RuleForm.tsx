@@ -4,57 +4,21 @@ import {Failure} from '../components/Answered';
 import {NotRun, Remarks} from '../components/Checked';
 import {Dialog, Input, Labelled, Select, submitting} from '../components/controls';
 import {useChecked} from '../fields';
-import {useAction, useClock, useLoad} from '../hooks';
+import {useAction, useClock} from '../hooks';
 import {originOf} from '../investigate';
 import {go, searchOf, type Link} from '../link';
 import {Backtest} from '../panels/Backtest';
 import {Chart} from '../panels/Chart';
 import {Series} from '../panels/Series';
-import {listTargets, ruleSQL, saveAfterWarnings, targetTypes, type Rule, type Target} from '../rules';
+import {ruleSQL, saveAfterWarnings, targetTypes, type Rule} from '../rules';
 import {noRevision, type Revised} from '../saved';
 import {describeEvents, describeMeasure, groupingsOf} from '../search';
 import {floorTo, parseDuration} from '../time';
 import {useUnsaved} from '../unsaved';
 import {toJSON} from '../values';
 
-/** TargetFields offers the named targets among the types, each after an @. */
-function TargetFields({target, names, onChange}: {target: Target; names: string[]; onChange(target: Target): void}) {
-  const options = [...targetTypes, ...new Set([...names, ...(target.name ? [target.name] : [])].map((name) => `@${name}`))];
-  return (
-    <>
-      <Select
-        name="type"
-        value={target.name ? `@${target.name}` : (target.type ?? '')}
-        options={options}
-        onChange={(type) => onChange(type.startsWith('@') ? {name: type.slice(1)} : {type, url: target.url})}
-      />
-      {target.type === 'pagerduty' && (
-        <Input
-          name="routing_key"
-          placeholder="Integration key"
-          value={target.routing_key ?? ''}
-          onInput={(key) => onChange({...target, routing_key: key.trim()})}
-          required
-        />
-      )}
-      {target.name ? (
-        <span class="muted grow">a named target</span>
-      ) : (
-        <Input
-          name="url"
-          placeholder={target.type === 'pagerduty' ? 'Another address than PagerDuty’s own' : 'https://…'}
-          value={target.url ?? ''}
-          onInput={(url) => onChange({...target, url})}
-          required={target.type !== 'pagerduty'}
-        />
-      )}
-    </>
-  );
-}
-
 function RuleSettings({rule, onChange}: {rule: Rule; onChange(rule: Rule): void}) {
   const {notify} = rule;
-  const names = useLoad([], listTargets).value ?? [];
   return (
     <>
       <div class="row">
@@ -75,7 +39,28 @@ function RuleSettings({rule, onChange}: {rule: Rule; onChange(rule: Rule): void}
       </div>
       {notify.map((target, i) => (
         <div class="row target">
-          <TargetFields {...{target, names}} onChange={(changed) => onChange({...rule, notify: notify.with(i, changed)})} />
+          <Select
+            name="type"
+            value={target.type}
+            options={targetTypes}
+            onChange={(type) => onChange({...rule, notify: notify.with(i, {type, url: target.url})})}
+          />
+          {target.type === 'pagerduty' && (
+            <Input
+              name="routing_key"
+              placeholder="Integration key"
+              value={target.routing_key ?? ''}
+              onInput={(key) => onChange({...rule, notify: notify.with(i, {...target, routing_key: key.trim()})})}
+              required
+            />
+          )}
+          <Input
+            name="url"
+            placeholder={target.type === 'pagerduty' ? 'Another address than PagerDuty’s own' : 'https://…'}
+            value={target.url ?? ''}
+            onInput={(url) => onChange({...rule, notify: notify.with(i, {...target, url})})}
+            required={target.type !== 'pagerduty'}
+          />
           <button type="button" title="Remove" onClick={() => onChange({...rule, notify: notify.toSpliced(i, 1)})}>
             ×
           </button>
