@@ -8,13 +8,14 @@ import (
 	"testing"
 
 	"github.com/lanternwatch/shardlog/client"
+	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/test/harness"
 )
 
-// The last release promised that given-up blocks stay until they are discarded, and it marked no blocks for repeats.
-func TestALossThatTheLastReleaseAcceptedKeepsItsPromises(t *testing.T) {
+// c1638c7 promised that given-up blocks stay until they are discarded, and it marked no blocks for repeats.
+func TestALossThatAnEarlierReleaseAcceptedKeepsItsPromises(t *testing.T) {
 	t.Parallel()
-	released, flags := harness.Release(t, release), []string{"--hurry", "--no-restart"}
+	released, flags := harness.Release(t, "c1638c7b4a22bc3b229ee879251c685d5a79d2ec"), []string{"--hurry", "--no-restart"}
 	c := harness.StartBuildIn(t, released, t.TempDir(), append(flags, "--shards=1", "--query=1", "--ingest=1")...)
 	token := c.Tenant("tenant")
 	must := func(_ any, err error) {
@@ -61,7 +62,7 @@ func TestALossThatTheLastReleaseAcceptedKeepsItsPromises(t *testing.T) {
 	c = harness.StartIn(t, c.Dir, flags...)
 	harness.Eventually(t, "status names the shard", func() error {
 		out, _ := operate(current, "status")
-		if !strings.Contains(out, "(0) until 'recover --discard-given-up'") || !strings.Contains(out, "Cluster version 4") {
+		if !strings.Contains(out, "(0) until 'recover --discard-given-up'") || !strings.Contains(out, fmt.Sprint("Cluster version ", version.Latest())) {
 			return errors.New(out)
 		}
 		return nil

@@ -10,8 +10,8 @@ import (
 	"github.com/lanternwatch/shardlog/test/standin"
 )
 
-// tryMetrics sends the same sample and a rule through each host. No host may take either until the upgrade is finalized.
-func (f *fleet) tryMetrics(isFinalized bool) {
+// tryMetrics sends the same sample and a rule through each host. Every host must take both, and count the sample once.
+func (f *fleet) tryMetrics() {
 	ctx := f.t.Context()
 	_, err := f.admin.PutTenant(ctx, "sampled", nil)
 	must(f.t, err)
@@ -30,15 +30,12 @@ func (f *fleet) tryMetrics(isFinalized bool) {
 			text, _ := io.ReadAll(reply.Body)
 			return fmt.Sprintf("%d %s", reply.StatusCode, text)
 		}
-		harness.Eventually(f.t, host+" answers a sample, a rule and a query as its version asks", func() error {
+		harness.Eventually(f.t, host+" answers a sample, a rule and a query", func() error {
 			written := standin.WriteSamples(ctx, front, token.Token, "", standin.Sample{Labels: map[string]string{"__name__": "m"}, Millis: 1000, Value: 1})
 			rule := call(http.MethodPut, "/v1/alerts/m", `{"promql": "m"}`)
 			answer := call(http.MethodGet, "/api/v1/query?time=2&query=count_over_time(m[1m])", "")
 			isTaken, hasRule, hasSample := written == nil, strings.HasPrefix(rule, "2"), strings.Contains(answer, `[2,"1"]`)
-			if !isFinalized && (isTaken || hasRule || hasSample) {
-				f.t.Fatalf("before the upgrade is finalized, %s gives %v, %s and %s", host, written, rule, answer)
-			}
-			if isFinalized && !(isTaken && hasRule && hasSample) {
+			if !isTaken || !hasRule || !hasSample {
 				return fmt.Errorf("it gives %v, %s and %s", written, rule, answer)
 			}
 			return nil

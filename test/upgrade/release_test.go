@@ -14,8 +14,8 @@ import (
 
 // The last release, and its cluster version.
 const (
-	release        = "c1638c7b4a22bc3b229ee879251c685d5a79d2ec"
-	releaseVersion = version.V3
+	release        = "fe104f07643d86c2a7beb1e26f8c3efe64a69c24"
+	releaseVersion = version.V4
 )
 
 func TestUpgradesFromTheLastReleaseAndBack(t *testing.T) {
@@ -41,16 +41,16 @@ func TestUpgradesFromTheLastReleaseAndBack(t *testing.T) {
 	if err := f.finalize(current); !strings.Contains(fmt.Sprint(err), "still run an older build") {
 		t.Fatalf("finalizing with one host upgraded: %v", err)
 	}
-	f.tryMetrics(false)
+	f.tryMetrics()
 	roll(current, version.Latest(), f.hosts[1:]...)
-	f.tryMetrics(false)
+	f.tryMetrics()
 	roll(released, releaseVersion, f.hosts...)
 	f.rollAmidKills(l, current, version.Latest())
 	f.wantVersion(releaseVersion)
 
 	harness.Eventually(t, "the upgrade is finalized", func() error { return f.finalize(current) })
 	f.wantVersion(version.Latest())
-	f.tryMetrics(true)
+	f.tryMetrics()
 	calls.visitHosts()
 	f.stops[f.hosts[0]]()
 	f.wantNoStart(released, "host", "--host", f.hosts[0])

@@ -16,11 +16,14 @@ const Baseline Cluster = 2
 // V3 is the version of the release c1638c7. This build never runs below it, so only code that applies stored records may test for it.
 const V3 Cluster = 3
 
-// V4 is the version after that of the release c1638c7. docs/internals/formats.md lists what it adds.
+// V4 is the version of the release fe104f07. This build never runs below it either.
 const V4 Cluster = 4
 
+// V5 is the version after that. docs/internals/formats.md lists what it adds.
+const V5 Cluster = 5
+
 // latest is a variable only so that test/upgrade can link a build that has another.
-var latest = "4"
+var latest = "5"
 
 // Latest is the newest version that this build speaks.
 func Latest() Cluster {
