@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
-	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/compactor/plan"
 	"github.com/lanternwatch/shardlog/internal/engine"
 	"github.com/lanternwatch/shardlog/internal/replay"
@@ -146,9 +145,6 @@ func (k *keeper) run(ctx context.Context, work *sync.WaitGroup) {
 			return
 		case <-ticker.C:
 		case <-k.freed:
-		}
-		if k.client.ClusterVersion() < version.V4 {
-			continue
 		}
 		for s, kept := range k.takeDue() {
 			began, look := time.Now(), shardLook{keeper: k, ctx: ctx, work: work}

@@ -10,7 +10,6 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
-	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/idempotency"
@@ -43,11 +42,6 @@ func (a *Admin) PutTenant(ctx context.Context, name string, limits quota.Change)
 	}
 	if err := limits.Validate(); err != nil {
 		return Tenant{}, err
-	}
-	for _, limit := range []quota.Limit{quota.QuerySeries, quota.QuerySamples} {
-		if _, named := limits[limit]; named && a.view.ClusterVersion() < version.V4 {
-			return Tenant{}, apierr.New(apierr.Conflict, "the limit %s needs cluster version 4: run 'shardlog upgrade finalize' first", limit)
-		}
 	}
 	if err := a.submit(ctx, record{Op: opPutTenant, Tenant: name, Limits: limits}); err != nil {
 		return Tenant{}, err

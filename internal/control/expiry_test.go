@@ -19,6 +19,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/cluster"
+	"github.com/lanternwatch/shardlog/internal/control/controltest"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/shard"
@@ -34,6 +35,8 @@ type leapingCluster struct {
 	ahead     atomic.Int64
 	// base is the state before the log's first record.
 	base []byte
+	// writesV3 has the nodes' records stored as c1638c7 wrote them.
+	writesV3 atomic.Bool
 }
 
 func (c *leapingCluster) foundLog(base *Machine) {
@@ -53,6 +56,7 @@ type leapingNode struct {
 
 func newLeapingCluster(t *testing.T, foundedAt version.Cluster) (*leapingCluster, leapingNode) {
 	c := &leapingCluster{T: t, foundedAt: foundedAt}
+	c.writesV3.Store(foundedAt == version.V3)
 	c.foundLog(NewMachine())
 	n := c.start()
 	_, err := n.PutTenant(t.Context(), "acme", nil)
@@ -71,7 +75,7 @@ func (c *leapingCluster) leap(ahead time.Duration) {
 func (c *leapingCluster) start() leapingNode {
 	ctx, cancel := context.WithCancel(c.Context())
 	agreed := func(context.Context) (logtypes.Time, error) { return logtypes.TimeOf(c.wall()), nil }
-	v := NewView(c.log, founders, slog.New(slog.DiscardHandler))
+	v := NewView(controltest.Log{Log: c.log, AtV3: &c.writesV3}, founders, slog.New(slog.DiscardHandler))
 	v.FoundedAt, v.Clock = c.foundedAt, clock.New(c.wall, agreed)
 	var running sync.WaitGroup
 	n := leapingNode{NewAdmin(v, 3), func() { cancel(); running.Wait() }}

@@ -71,6 +71,7 @@ func TestARewindEndsAndNamesWhatHasOnlyADate(t *testing.T) {
 		c, n := newLeapingCluster(t, version.V3)
 		c.leap(year)
 		old, lasting := c.token(n, "", day), c.token(n, "", 0)
+		c.writesV3.Store(false)
 		wantCode(t, cmp.Or(n.RaiseClusterVersion(t.Context(), version.V4), n.view.Sync(t.Context())), "")
 		heir, brief := c.token(n, old, 2*day), c.token(n, old, time.Hour)
 		wantCode(t, n.PutGroup(t.Context(), c.grant(n, old), "guests", reading), "")

@@ -49,9 +49,9 @@ var errAwaitsPurges = apierr.New(apierr.Unavailable,
 // dropped a tenant, so no tenant's token is accepted until FinishLostDrops has been called.
 func (v *View) AwaitsPurges() bool {
 	v.mu.RLock()
-	unread := v.position.History() > v.machine.PurgesRead.History()
-	v.mu.RUnlock()
-	return unread && v.ClusterVersion() >= version.V4
+	defer v.mu.RUnlock()
+	isNoted := max(v.machine.ClusterVersion, v.FoundedAt) >= version.V4 // An earlier log lacks PurgesRead until its upgrade is finalized.
+	return isNoted && v.position.History() > v.machine.PurgesRead.History()
 }
 
 // FinishLostDrops drops the tenants that shards have purged, and ends AwaitsPurges. readPurges asks the shards.

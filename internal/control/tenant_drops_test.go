@@ -3,7 +3,6 @@ package control
 import (
 	"cmp"
 	"context"
-	"regexp"
 	"testing"
 	"time"
 
@@ -73,20 +72,15 @@ func TestAPurgeOfAForgottenTenantDropsNoOther(t *testing.T) {
 	})
 }
 
-func TestNothingOfVersion4IsStoredOrAwaitedBeforeItIsActive(t *testing.T) {
+func TestALossFromBeforeVersion4LocksNobodyOutAfterAFullStop(t *testing.T) {
 	simtime.Test(t, func(t *testing.T) {
 		c, n := newLeapingCluster(t, version.V3)
 		token := c.token(n, "", day)
 		time.Sleep(time.Minute)
 		c.rollBack(n, n.view.Position())
+		c.writesV3.Store(false)
 		c.wantTokens(n, "", token)
-		wantCode(t, n.FinishLostDrops(t.Context(), noPurges), "")
-		id := c.tenant(n, "counted")
-		snapshot, _, err := ReadSnapshot(t.Context(), c.log)
-		if err != nil || id.IsRandom() || regexp.MustCompile(`running|runs_out|purges_read`).Match(snapshot) {
-			t.Errorf("the tenant is %d, and the state is %s: %v", id, snapshot, err)
-		}
-		wantCode(t, cmp.Or(n.RaiseClusterVersion(t.Context(), version.V4), n.view.Sync(t.Context())), "")
+		wantCode(t, cmp.Or(n.RaiseClusterVersion(t.Context(), version.Latest()), n.view.Sync(t.Context())), "")
 		c.wantTokens(n, "", token)
 	})
 }

@@ -1,12 +1,12 @@
 package dataset
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
-	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/sql"
 	"github.com/lanternwatch/shardlog/internal/sql/planner"
@@ -16,29 +16,16 @@ import (
 const sameMeaningAdvice = "in IS NULL, name an object's members with dots, or a plain value as x::text; " +
 	"write to_timestamp(x::numeric), and cast the arguments of greatest, least and array_replace. Nothing was deleted"
 
-var errNeedsDialect = apierr.New(apierr.BadQuery, "the build before this one would give the condition another meaning: "+
-	"send the delete again after 'shardlog upgrade finalize'. Until then, "+sameMeaningAdvice)
-
 var errUnknownDialect = apierr.New(apierr.Conflict, "the delete at these positions may have come before 'shardlog upgrade finalize', "+
 	"which changed what this condition means. Send the positions with a condition that says what it took: "+sameMeaningAdvice)
 
 // storedMeaning returns the meaning to store for a condition that was read in the current dialect.
-// Before cluster version 4 that is the dialect before, and only if the condition means the same there.
-// So must the repeat of a delete that may be from then.
+// The repeat of a delete that may be from before cluster version 4 must mean the same in the dialect of that time.
 func (c *Client) storedMeaning(ctx context.Context, id shard.DatasetID, shards []logtypes.Shard, d Deletion, meaning shard.Meaning,
 	condition *sql.Condition) (shard.Meaning, error) {
-	if finalized := c.ClusterVersion() >= version.V4; !finalized || d.mayPredateDialect {
-		changed, err := c.hasChangedMeaning(ctx, id, shards, d.Where, meaning.Resolved, condition)
-		switch {
-		case err != nil:
-			return meaning, err
-		case changed && finalized:
-			return meaning, errUnknownDialect
-		case changed:
-			return meaning, meaningFault{errNeedsDialect}
-		case !finalized:
-			meaning.Dialect = uint8(sql.DialectTyped)
-			return meaning, nil
+	if d.mayPredateDialect {
+		if changed, err := c.hasChangedMeaning(ctx, id, shards, d.Where, meaning.Resolved, condition); changed || err != nil {
+			return meaning, cmp.Or[error](err, errUnknownDialect)
 		}
 	}
 	if d.Force {

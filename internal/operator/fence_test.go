@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/control"
+	"github.com/lanternwatch/shardlog/internal/control/controltest"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 )
@@ -51,7 +53,8 @@ func afterARemoval(t *testing.T, test func(*testing.T, *Operator, *notingShards,
 		for _, name := range []string{"a", "b"} {
 			file.Nodes = append(file.Nodes, cluster.Node{Member: cluster.Member{Name: name, Host: name, Role: cluster.Blob}})
 		}
-		logs := logtest.New(func(logtypes.Shard) log.Machine { return control.NewMachine() })
+		logs := controltest.Log{Log: logtest.New(func(logtypes.Shard) log.Machine { return control.NewMachine() }), AtV3: new(atomic.Bool)}
+		logs.AtV3.Store(true) // Only such tenants can have an earlier one's id.
 		ctx, stop := context.WithCancel(t.Context())
 		var running sync.WaitGroup
 		defer running.Wait()

@@ -38,11 +38,9 @@ func (o *Operator) FinalizeUpgrade(ctx context.Context) (version.Cluster, error)
 			return target, err
 		}
 	}
-	if target >= version.V4 {
-		ctx, cancel := context.WithTimeout(ctx, statusTimeout)
-		defer cancel()
-		_ = o.Shards.NoteFinalized(ctx) // A shard that is out hears with its next batch.
-	}
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	_ = o.Shards.NoteFinalized(ctx) // A shard that is out hears with its next batch.
 	return target, nil
 }
 

@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
-	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/replay"
 	"github.com/lanternwatch/shardlog/internal/shard"
@@ -73,14 +72,8 @@ func (n *Node) takeImage(ctx context.Context, s logtypes.Shard) (image markedIma
 	if err != nil {
 		return image, err
 	}
-	if n.client.ClusterVersion() >= version.V4 {
-		image.keys.Through, image.keys.Least = image.At, n.timing.filed
-		_, err = shard.Ask(ctx, n.cfg.Log, s, &image.keys)
-		return image, err
-	}
-	keys := shard.AskRecentKeys{Through: image.At, WithCalls: true}
-	_, err = shard.Ask(ctx, n.cfg.Log, s, &keys)
-	image.Bytes = append(image.Bytes, keys.Trailer...)
+	image.keys.Through, image.keys.Least = image.At, n.timing.filed
+	_, err = shard.Ask(ctx, n.cfg.Log, s, &image.keys)
 	return image, err
 }
 

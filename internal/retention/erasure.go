@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
-	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/worker"
@@ -97,7 +96,7 @@ func (n *Node) withoutGivenUp(ctx context.Context, v worker.View) (_ worker.View
 		return v, nil, err
 	}
 	v.Datasets = slices.DeleteFunc(slices.Clone(v.Datasets), func(d worker.Dataset) bool { return slices.Contains(waiting, d.ID) })
-	if erasable(v).through == 0 || n.client.ClusterVersion() < version.V4 { // before that, a shard forgets all datasets' deletes together
+	if erasable(v).through == 0 {
 		return v, nil, errUnerased
 	}
 	return v, waiting, nil

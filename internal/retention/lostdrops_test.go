@@ -3,6 +3,7 @@ package retention
 import (
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/control"
+	"github.com/lanternwatch/shardlog/internal/control/controltest"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/replay"
@@ -36,7 +38,9 @@ func isDroppedAfterAPurge(t *testing.T, lost bool) (dropped bool) {
 		}
 		s, ctx := newOneShard(t, nil), t.Context()
 		controlLog := logtest.New(func(logtypes.Shard) log.Machine { return control.NewMachine() })
-		view := control.NewView(controlLog, nil, slog.New(slog.DiscardHandler))
+		var atV3 atomic.Bool
+		atV3.Store(true)
+		view := control.NewView(controltest.Log{Log: controlLog, AtV3: &atV3}, nil, slog.New(slog.DiscardHandler))
 		var running sync.WaitGroup
 		running.Go(func() { view.Run(ctx, control.Watchers{}) })
 		t.Cleanup(running.Wait)
@@ -44,6 +48,7 @@ func isDroppedAfterAPurge(t *testing.T, lost bool) (dropped bool) {
 		ok(nil, admin.RaiseClusterVersion(ctx, version.V3))
 		ok(admin.PutTenant(ctx, "purged", nil))
 		ok(admin.PutTenant(ctx, "other", nil))
+		atV3.Store(false)
 		s.mustSave(1, 0)
 		time.Sleep(time.Minute)
 		ok(s.writer.Append(ctx, 0, &shard.Purge{Dataset: s.id, Noted: true}))
