@@ -16,6 +16,7 @@ import (
 	"github.com/lanternwatch/shardlog/client"
 	"github.com/lanternwatch/shardlog/test/fixture"
 	"github.com/lanternwatch/shardlog/test/harness"
+	"github.com/lanternwatch/shardlog/test/standin"
 )
 
 // ab18a17 computed these in float64, and rounded integers past int64. They must go on matching the same events.
@@ -28,8 +29,17 @@ var shipped = map[string]string{
 	"/logs/_bulk":       `{"index":{"_id":"1"}}` + "\n" + `{"@timestamp":"2027-01-01T00:00:00.123Z","body":"bulk","id":12345678901234567890}` + "\n",
 }
 
-func ship(t *testing.T, c *harness.Cluster, token string) {
-	for path, body := range shipped {
+// identified has documents whose marks fe104f07 stored. The one with the id "gone" is then deleted.
+var identified = map[string]string{"/docs/_bulk": `{"index":{"_id":"a\/b"}}
+{"@timestamp":"2027-01-01T01:00:00+01:00","name":"spelt","n":1.0,"tags":[{"b":2,"a":"\u0078"}],"o":{"z":1,"y":null}}
+{"index":{"_id":7}}
+{"@timestamp":"2027-01-01T00:00:01Z","name":"numbered"}
+{"index":{"_id":"gone"}}
+{"@timestamp":"2027-01-01T00:00:02Z","name":"gone"}
+`}
+
+func ship(t *testing.T, c *harness.Cluster, token string, requests map[string]string) {
+	for path, body := range requests {
 		harness.Eventually(t, path+" takes the request", func() error {
 			req := must(http.NewRequestWithContext(t.Context(), http.MethodPost, c.URL+path, strings.NewReader(body)))
 			req.Header.Set("Authorization", "Bearer "+token)
@@ -52,9 +62,30 @@ type release struct {
 	name string
 	// hasTeamFeatures is set if the fixture also has a source, a replacement, a derived field and a silence.
 	hasTeamFeatures bool
+	// hasV4 is set if it also has marks, samples and a rule in PromQL.
+	hasV4 bool
 }
 
-var releases = []release{{"ab18a17", false}, {"d33a325", true}, {"c1638c7", true}}
+var releases = []release{{"ab18a17", false, false}, {"d33a325", true, false}, {"c1638c7", true, false}, {"fe104f07", true, true}}
+
+func writeSamples(t *testing.T, c *harness.Cluster, token string, jobs ...string) {
+	var samples []standin.Sample
+	for _, job := range jobs {
+		for i := range int64(5) {
+			samples = append(samples, standin.Sample{Labels: map[string]string{"__name__": "up", "job": job}, Millis: 1798761600000 + 15000*i, Value: float64(i)})
+		}
+	}
+	harness.Eventually(t, "the samples are taken", func() error { return standin.WriteSamples(t.Context(), c.URL, token, "", samples...) })
+}
+
+func writeV4(t *testing.T, c *harness.Cluster, token string) {
+	ctx, api := t.Context(), c.Client(token)
+	ship(t, c, token, identified)
+	must(api.Delete(ctx, "docs", "name = 'gone'", "gone"))
+	writeSamples(t, c, token, "kept", "gone")
+	must(api.Delete(ctx, "metrics", "job = 'gone'", "gone"))
+	must(api.PutRule(ctx, client.Rule{Name: "down", PromQL: "up == 0", Every: "1m", Annotations: map[string]string{"summary": "{{ $labels.job | toUpper }}"}}))
+}
 
 func writeTeamFeatures(t *testing.T, api *client.Client) {
 	ctx := t.Context()
@@ -83,7 +114,7 @@ func (r release) repliesAfterRepeats(t *testing.T, c *harness.Cluster, token str
 	for _, where := range computingDeletes {
 		must(api.DeleteEvents(ctx, "requests", client.Deletion{Where: where, Key: where, Force: true}))
 	}
-	ship(t, c, token)
+	ship(t, c, token, shipped)
 	for _, sql := range []string{"SELECT n FROM requests ORDER BY 1", "SELECT body, time FROM logs ORDER BY 1", "SELECT count(*), min(n) FROM again"} {
 		note(sql, must(api.Query(ctx, client.Query{SQL: sql})).Rows)
 	}
@@ -94,6 +125,15 @@ func (r release) repliesAfterRepeats(t *testing.T, c *harness.Cluster, token str
 		for _, sql := range []string{"SELECT ms FROM timed ORDER BY 1", "SELECT sum(twice) FROM again", "SELECT count(*), min(n) FROM owners"} {
 			note(sql, must(api.Query(ctx, client.Query{SQL: sql})).Rows)
 		}
+	}
+	if r.hasV4 {
+		ship(t, c, token, identified)
+		writeSamples(t, c, token, "kept")
+		for _, sql := range []string{"SELECT name, time, tags FROM docs ORDER BY 1", "SELECT job, count(*), sum(value) FROM metrics GROUP BY 1"} {
+			note(sql, must(api.Query(ctx, client.Query{SQL: sql})).Rows)
+		}
+		rule := must(api.Rule(ctx, "down"))
+		note("rule in PromQL", rule.PromQL, rule.Annotations)
 	}
 	rule := must(api.Rule(ctx, "many"))
 	note("rule", rule.SQL, rule.Every, rule.Labels)
@@ -124,11 +164,14 @@ func (r release) write(t *testing.T, root string) {
 	must(api.Send(ctx, "again", batch(0)))
 	check(api.DropDataset(ctx, "again"))
 	must(api.Send(ctx, "again", batch(1)))
-	ship(t, c, token)
+	ship(t, c, token, shipped)
 	must(api.PutRule(ctx, client.Rule{Name: "many", SQL: "SELECT name, count(*) AS n FROM requests WHERE uid = 1 GROUP BY 1", Every: "1s", Labels: map[string]string{"team": "cart"}}))
 	check(api.PutDashboard(ctx, "overview", json.RawMessage(storedDashboard)))
 	if r.hasTeamFeatures {
 		writeTeamFeatures(t, api)
+	}
+	if r.hasV4 {
+		writeV4(t, c, token)
 	}
 	harness.Eventually(t, "the rule has fired, blocks are collected and logs trimmed", func() error {
 		fired := len(must(api.RuleHistory(ctx, "many"))) > 0
