@@ -2,6 +2,7 @@ package report
 
 import (
 	"encoding/json"
+	"fmt"
 	"math"
 	"strings"
 	"testing"
@@ -129,5 +130,31 @@ func TestSavedResultsMerge(t *testing.T) {
 	}
 	if a.Merge(saved.Result) == nil {
 		t.Error("one slice was merged twice")
+	}
+}
+
+func TestASummaryEndsWithItsHeadingAndEveryVerdictThatFits(t *testing.T) {
+	r := run(t, "", during(0, 0, 0))
+	for _, overflows := range []bool{false, true} {
+		summary := r.Summary()
+		above, end, _ := strings.Cut(summary, "standard load")
+		if length := len(summary) - len(above); length >= maxSummary || !strings.Contains(end, "limits: ") {
+			t.Errorf("the summary's end has %d characters:\n%s", length, end)
+		}
+		if (above != "") != overflows {
+			t.Errorf("with %d disturbances, this is above the heading: %q", len(r.Plan.Disturbances), above)
+		}
+		for _, v := range r.Judge() {
+			if !strings.Contains(summary, v.line()) {
+				t.Errorf("the summary lacks %q", v.line())
+			}
+		}
+		for second := range 40 {
+			d, err := ParseDisturbance(fmt.Sprintf("kill:query@%ds", 2*second))
+			if err != nil {
+				t.Fatal(err)
+			}
+			r.Plan.Disturbances = append(r.Plan.Disturbances, d)
+		}
 	}
 }

@@ -49,7 +49,7 @@ func (r *Result) Details() string {
 	return b.String()
 }
 
-// Summary returns the verdicts and the costs, in under 1,800 characters.
+// Summary returns the verdicts and the costs. Its heading and all that follows take under 1,800 characters.
 func (r *Result) Summary() string {
 	p := r.Plan
 	head := fmt.Sprintf("standard load %s/s, %d tenants, %ds after %ds warm-up, history %s rows, seed %d, generators %d/%d\n",

@@ -1,6 +1,9 @@
 package main
 
 import (
+	"maps"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -38,9 +41,27 @@ func checkShortRun(t *testing.T, variedWhale bool) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	const kindsOfQuery = 10
-	c, summary := result.Checks, result.Summary()
-	if c.Wrong > 0 || c.Totals != result.Tenants || len(c.Rows) < kindsOfQuery || (len(c.Rows) > kindsOfQuery) != variedWhale || len(summary) >= 1800 {
-		t.Error(result.Details(), summary)
+	c := result.Checks
+	if c.Wrong > 0 {
+		t.Errorf("%d answers were wrong", c.Wrong)
+	}
+	if c.Totals != result.Tenants {
+		t.Errorf("%d of %d tenants' totals were checked", c.Totals, result.Tenants)
+	}
+	// The final audit asks for every kind, whichever ones the run's own seconds have brought.
+	const plainKinds = 10
+	kinds := slices.Sorted(maps.Keys(c.Rows))
+	for _, harder := range []string{" by pattern", " among many", " by many"} {
+		before := len(kinds)
+		kinds = slices.DeleteFunc(kinds, func(kind string) bool { return strings.Contains(kind, harder) })
+		if wasChecked := len(kinds) < before; wasChecked != variedWhale {
+			t.Errorf("whether a query%s was checked is %v", harder, wasChecked)
+		}
+	}
+	if len(kinds) != plainKinds {
+		t.Errorf("the plain kinds of query that were checked are %q, want %d", kinds, plainKinds)
+	}
+	if t.Failed() {
+		t.Log(result.Details(), result.Summary())
 	}
 }

@@ -150,6 +150,13 @@ func (t *Tenant) Audit() []Query {
 			all = append(all, estimate)
 		}
 	}
+	if t.varied() {
+		for way := range waysToHarden {
+			q := measure(rng, way)
+			hardenBy(rng, &q, way)
+			all = append(all, q)
+		}
+	}
 	return all
 }
 

@@ -50,11 +50,16 @@ func (t *Tenant) column(f *Field) string {
 
 // harden gives a third of a varied tenant's queries a pattern, or a filter or groups with many values.
 func (t *Tenant) harden(rng *rand.Rand, q *Query) {
-	if !t.varied() || rng.IntN(3) > 0 {
-		return
+	if t.varied() && rng.IntN(3) == 0 {
+		hardenBy(rng, q, rng.IntN(waysToHarden))
 	}
+}
+
+const waysToHarden = 4
+
+func hardenBy(rng *rand.Rand, q *Query, way int) {
 	route := shapes[0][2]
-	switch rng.IntN(4) {
+	switch way {
 	case 0, 1:
 		word, other := oneOf(rng, vocabulary...), oneOf(rng, vocabulary...)
 		q.Kind += " by pattern"
