@@ -18,6 +18,8 @@ type Deletion struct {
 	// Positions repeats a delete that a restore or an accepted loss undid. They are those that it first returned.
 	// The repeat takes only events that the first took, under any key and at any time, and returns the same positions.
 	Positions map[int]uint64
+	// Timeout bounds each try, with the queries that check the delete. It is 30 s by default.
+	Timeout time.Duration
 }
 
 // Delete is DeleteEvents without Force. An empty key means a new one.
@@ -34,14 +36,18 @@ func (c *Client) DeleteEvents(ctx context.Context, dataset string, d Deletion) (
 
 // DeleteWithWarnings is DeleteEvents, and also tells of events that were saved meanwhile and may have been missed.
 func (c *Client) DeleteWithWarnings(ctx context.Context, dataset string, d Deletion) (positions map[int]uint64, warnings []string, err error) {
-	k := call{method: http.MethodPost, path: datasetPath(dataset) + "/deletes", unacknowledged: d.Key == "", header: http.Header{
+	k := call{method: http.MethodPost, path: datasetPath(dataset) + "/deletes", unacknowledged: d.Key == "", extraTime: d.Timeout, header: http.Header{
 		"Idempotency-Key": {cmp.Or(d.Key, NewKey())},
 	}}
 	request := struct {
 		Where     string         `json:"where"`
 		Force     bool           `json:"force,omitempty"`
 		Positions map[int]uint64 `json:"positions,omitzero"`
-	}{d.Where, d.Force, d.Positions}
+		Timeout   string         `json:"timeout,omitempty"`
+	}{Where: d.Where, Force: d.Force, Positions: d.Positions}
+	if d.Timeout != 0 {
+		request.Timeout = d.Timeout.String()
+	}
 	var reply Matches
 	err = c.callJSON(ctx, k, request, &reply)
 	return reply.Positions, reply.Warnings, err
@@ -56,9 +62,9 @@ type Matches struct {
 }
 
 // CountMatches is a delete's dry run. It is refused as the delete would be, and
-// changes nothing. The timeout is 30 s by default.
+// changes nothing. A timeout of zero leaves the deletion's.
 func (c *Client) CountMatches(ctx context.Context, dataset string, d Deletion, timeout time.Duration) (Matches, error) {
-	timeout = cmp.Or(timeout, 30*time.Second)
+	timeout = cmp.Or(timeout, d.Timeout, 30*time.Second)
 	k := call{method: http.MethodPost, path: datasetPath(dataset) + "/deletes", extraTime: timeout}
 	var m Matches
 	err := c.callJSON(ctx, k, map[string]any{"where": d.Where, "force": d.Force, "dry_run": true, "timeout": timeout.String()}, &m)

@@ -149,7 +149,7 @@ paths:
                 force: {type: boolean, description: "Accept a field, or a type of a field, that is not known, and matches that PostgreSQL may not have"}
                 positions: {$ref: "#/components/schemas/Positions", description: "Those of the first reply to a delete that a restore or an accepted loss undid. The repeat takes only what that took, though a dry run counts later events too"}
                 dry_run: {type: boolean, description: Only count the events that match}
-                timeout: {type: string, description: Of a dry run, default: 30s}
+                timeout: {type: string, description: Of the whole call with its checks, default: 30s}
       responses:
         "200":
           description: Every shard has it, or else a dry run's count

@@ -28,7 +28,7 @@ func (s *server) recheckDoubts(ctx context.Context, grant control.Grant, d inges
 	search := d.CountInDoubt
 	d.Count = nil // That is for another check.
 	d.CountInDoubt = func(ctx context.Context, meaning shard.Meaning) (int64, []string, error) {
-		if !sql.Options(meaning.Resolved).Has(sql.BeyondDoubt) { // Before cluster version 4 a delete spares none.
+		if !sql.Options(meaning.Resolved).Has(sql.BeyondDoubt) {
 			return 0, nil, nil
 		}
 		count, reasons, err := search(ctx, meaning)

@@ -31,7 +31,7 @@ type deleteBody struct {
 	Timeout      string          `json:"timeout"`
 }
 
-// read returns the timeout, which only a dry run may have, or zero.
+// read returns the timeout, which every step of the delete spends.
 func (b *deleteBody) read(r *http.Request) (time.Duration, error) {
 	switch err := readJSON(r, b); {
 	case err != nil:
@@ -41,28 +41,35 @@ func (b *deleteBody) read(r *http.Request) (time.Duration, error) {
 	case b.Acknowledged != nil:
 		return 0, apierr.New(apierr.BadRequest, `"acknowledged" is no longer taken. To repeat a lost delete, give the "positions" of its first reply. `+
 			`Without those, make a new delete whose condition spares later events, such as AND time < '2027-01-04T08:11:00Z'`)
-	case b.Timeout != "" && !b.DryRun:
-		return 0, apierr.New(apierr.BadRequest, `only a dry run takes a "timeout"`)
 	}
-	return parseTimeout(b.Timeout)
+	timeout, err := parseTimeout(b.Timeout)
+	return cmp.Or(timeout, query.DefaultTimeout), err
 }
 
-func (s *server) delete(limited context.Context, r *http.Request, grant control.Grant, body deleteBody) (any, error) {
+func (s *server) delete(ctx context.Context, r *http.Request, grant control.Grant, body deleteBody) (any, error) {
 	d := ingest.Deletion{Dataset: r.PathValue("dataset"), Where: body.Where, Force: body.Force, Positions: body.Positions}
+	count := func(ctx context.Context, run query.DryRun, meaning shard.Meaning) (query.Matches, error) {
+		run.Tenant, run.Dataset, run.Resolved, run.Dialect = reader(grant), d.Dataset, meaning.Resolved, meaning.Dialect
+		return s.DryRuns.DryRun(ctx, run)
+	}
 	d.Count = func(ctx context.Context, where string, meaning shard.Meaning) (int64, error) {
-		matches, err := s.DryRuns.DryRun(ctx, query.DryRun{Tenant: reader(grant), Dataset: d.Dataset, Where: where, Resolved: meaning.Resolved, Dialect: meaning.Dialect, Timeout: rehearsalTimeout})
+		matches, err := count(ctx, query.DryRun{Where: where}, meaning)
 		return matches.Matched, err
 	}
 	d.CountInDoubt = func(ctx context.Context, meaning shard.Meaning) (int64, []string, error) {
-		matches, err := s.DryRuns.DryRun(ctx, query.DryRun{Tenant: reader(grant), Dataset: d.Dataset, Where: d.Where, Resolved: meaning.Resolved, Dialect: meaning.Dialect, Timeout: rehearsalTimeout, InDoubt: true})
+		matches, err := count(ctx, query.DryRun{Where: d.Where, InDoubt: true}, meaning)
 		return matches.Matched, matches.Warnings, err
 	}
 	d.CountContested = func(ctx context.Context, meaning shard.Meaning) (int64, error) {
-		matches, err := s.DryRuns.DryRun(ctx, query.DryRun{Tenant: reader(grant), Dataset: d.Dataset, Where: d.Where, Resolved: meaning.Resolved, Dialect: meaning.Dialect, Timeout: rehearsalTimeout, Contested: true})
+		matches, err := count(ctx, query.DryRun{Where: d.Where, Contested: true}, meaning)
 		return matches.Matched, err
 	}
 	if body.DryRun {
-		return s.dryRun(r.Context(), limited, grant, d)
+		meaning, err := s.Writes.CheckDelete(ctx, ingestTenant(grant), d)
+		if err != nil {
+			return nil, cmp.Or(context.Cause(ctx), err)
+		}
+		return count(ctx, query.DryRun{Where: d.Where}, meaning)
 	}
 	var err error
 	d.Key, err = idempotencyKey(r)
@@ -75,20 +82,18 @@ func (s *server) delete(limited context.Context, r *http.Request, grant control.
 		return rehearse(ctx, d, meaning)
 	}
 	d.WasRehearsed = func(meaning shard.Meaning) { rehearsed = &meaning }
-	rechecking, cancel := context.WithTimeout(r.Context(), recheckDeadline)
-	defer cancel()
-	positions, err := s.Writes.Delete(r.Context(), auditedTenant(grant), d)
+	positions, err := s.Writes.Delete(ctx, auditedTenant(grant), d)
 	reply := map[string]any{"positions": positions}
 	var warning string
 	switch {
 	case err != nil:
 	case d.Positions != nil:
-		warning = s.countSpared(rechecking, grant, d)
+		warning = s.countSpared(ctx, grant, d)
 	case rehearsed != nil:
-		warning = recheck(rechecking, d, *rehearsed)
+		warning = recheck(ctx, d, *rehearsed)
 	}
 	if err == nil && warning == "" && d.Positions == nil {
-		warning = s.recheckDoubts(rechecking, grant, d)
+		warning = s.recheckDoubts(ctx, grant, d)
 	}
 	if warning != "" {
 		reply["warnings"] = []string{warning}
@@ -113,9 +118,6 @@ func (s *server) countSpared(ctx context.Context, grant control.Grant, d ingest.
 	return ""
 }
 
-// recheckDeadline counts from a delete's start, so that its reply comes no later than its failure could.
-const recheckDeadline = 25 * time.Second
-
 // recheck repeats the rehearsal of a delete that has been made. An event that came between the two, and
 // would have refused it, has not been deleted for that value, and so refuses this one. It returns a warning, or "".
 func recheck(ctx context.Context, d ingest.Deletion, meaning shard.Meaning) string {
@@ -129,9 +131,6 @@ func recheck(ctx context.Context, d ingest.Deletion, meaning shard.Meaning) stri
 	return notRechecked + apierr.From(err).Message
 }
 
-// rehearsalTimeout leaves a delete time to be written afterwards.
-const rehearsalTimeout = 20 * time.Second
-
 // rehearse refuses a delete whose dry run is refused.
 func rehearse(ctx context.Context, d ingest.Deletion, meaning shard.Meaning) error {
 	_, err := d.Count(ctx, d.Where, meaning)
@@ -140,20 +139,7 @@ func rehearse(ctx context.Context, d ingest.Deletion, meaning shard.Meaning) err
 	}
 	failure := apierr.From(err)
 	return apierr.New(failure.Code, "a delete that divides or computes with fractions is first run as a query, which failed "+
-		"(div(x, y), a cast to float8 or a narrower range of time may avoid that): %s", failure.Message).After(failure.RetryAfter)
-}
-
-// dryRun checks within limited, and gives the query node what is left of that.
-func (s *server) dryRun(ctx, limited context.Context, t control.Grant, d ingest.Deletion) (any, error) {
-	meaning, err := s.Writes.CheckDelete(limited, ingestTenant(t), d)
-	if err != nil {
-		return nil, cmp.Or(context.Cause(limited), err)
-	}
-	var timeout time.Duration
-	if deadline, _ := limited.Deadline(); limited != ctx {
-		timeout = max(time.Until(deadline), 1)
-	}
-	return s.DryRuns.DryRun(ctx, query.DryRun{Tenant: reader(t), Dataset: d.Dataset, Where: d.Where, Resolved: meaning.Resolved, Dialect: meaning.Dialect, Timeout: timeout})
+		"(div(x, y), a cast to float8, a narrower range of time or a longer timeout may avoid that): %s", failure.Message).After(failure.RetryAfter)
 }
 
 func (s *server) listDeletes(r *http.Request, t control.Grant) (any, error) {

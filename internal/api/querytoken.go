@@ -31,7 +31,7 @@ func (s *server) authorizeAndDelete(r *http.Request) (any, error) {
 }
 
 // asTenantInTime does the work of asTenant for a call whose timeout also bounds the check of its token.
-// read takes that from the body, or gives zero for none, so the check that decides comes after that. The first turns strangers away early.
+// read takes that from the body, so the check that decides comes after that. The first turns strangers away early.
 func (s *server) asTenantInTime(r *http.Request, scope access.Scope, read func() (time.Duration, error), call func(context.Context, control.Grant) (any, error)) (any, error) {
 	refuse := func(err error) (any, error) {
 		if scope != access.Query {
@@ -62,11 +62,8 @@ func (s *server) asTenantInTime(r *http.Request, scope access.Scope, read func()
 	if err != nil {
 		return nil, err
 	}
-	ctx := r.Context()
-	if timeout != 0 {
-		ctx, cancel = query.WithTimeout(ctx, timeout, spent)
-		defer cancel()
-	}
+	ctx, cancel := query.WithTimeout(r.Context(), timeout, spent)
+	defer cancel()
 	var grant control.Grant
 	if undecided {
 		grant, err = s.authorize(r.WithContext(ctx), scope)

@@ -71,14 +71,12 @@ type Deletion struct {
 	CountContested func(context.Context, shard.Meaning) (int64, error)
 }
 
-// Delete returns the delete's position in each shard.
+// Delete returns the delete's position in each shard. Only ctx bounds its time.
 func (n *Node) Delete(ctx context.Context, t Tenant, d Deletion) (map[logtypes.Shard]logtypes.Position, error) {
 	id, err := identify(t, d.Dataset, d.Key)
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, manageTimeout)
-	defer cancel()
 	positions, err := n.datasets.Delete(ctx, id, dataset.Deletion{
 		Where: d.Where, Key: d.Key, KeyTime: clock.KeyTime(d.Key), Force: d.Force, Caller: t.TokenID, Limits: n.cfg.Limits(t.ID),
 		Positions: d.Positions, Rehearse: d.Rehearse, WasRehearsed: d.WasRehearsed, Count: d.Count, CountInDoubt: d.CountInDoubt, CountContested: d.CountContested,
@@ -96,8 +94,6 @@ func (n *Node) CheckDelete(ctx context.Context, t Tenant, d Deletion) (shard.Mea
 	if err != nil {
 		return shard.Meaning{}, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, manageTimeout)
-	defer cancel()
 	checked, err := n.datasets.Check(ctx, id, dataset.Deletion{
 		Where: d.Where, Force: d.Force, Count: d.Count, CountInDoubt: d.CountInDoubt, CountContested: d.CountContested, Limits: n.cfg.Limits(t.ID),
 	})

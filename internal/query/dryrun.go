@@ -21,8 +21,8 @@ import (
 // query node count. Such calls are rare, so their messages are JSON.
 const methodDryRun = "query.dryrun.1"
 
-// pingTimeout is how long a query node has to show that it is alive.
-const pingTimeout = time.Second
+// pingPatience is how long a query node may be silent before another is pinged too.
+const pingPatience = time.Second
 
 // DryRun asks how many events a delete would remove.
 type DryRun struct {
@@ -31,12 +31,13 @@ type DryRun struct {
 	// Where has been checked to be a condition and nothing else, with Resolved as its names.
 	Where    string
 	Resolved map[string]string
-	Timeout  time.Duration
+	// Timeout is what is left of the caller's. DryRunner sets it.
+	Timeout time.Duration
 	// InDoubt counts only the matches that PostgreSQL may keep.
 	InDoubt bool `json:",omitempty"`
-	// Contested counts only the samples that outrank another value. It needs cluster version 4.
+	// Contested counts only the samples that outrank another value.
 	Contested bool `json:",omitempty"`
-	// Dialect is the one that the delete would be stored in. c1638c7 sends none, and stores sql.DialectTyped.
+	// Dialect is the one that the delete would be stored in.
 	Dialect uint8 `json:",omitempty"`
 }
 
@@ -46,8 +47,7 @@ func (d *DryRun) dialect() sql.Dialect { return cmp.Or(sql.Dialect(d.Dialect), s
 type Matches struct {
 	Matched   int64                                `json:"matched"`
 	Positions map[logtypes.Shard]logtypes.Position `json:"positions"`
-	// Warnings is never nil, because c1638c7 takes a reply without them for that of an earlier build.
-	Warnings []string `json:"warnings"`
+	Warnings  []string                             `json:"warnings"`
 }
 
 type dryRunReply struct {
@@ -92,40 +92,55 @@ func NewDryRunner(pool *rpc.Pool, members []Member) *DryRunner {
 // SetMembers replaces the query nodes.
 func (r *DryRunner) SetMembers(members []Member) { r.members.Store(&members) }
 
-// DryRun tries the query nodes in turn, until one replies.
+// DryRun gives the count to the first query node that answers a ping, so that one which is paused does not use up ctx's time.
+// A silent node's ping stays open, since that node may be the only one. The count fails early only if every node has failed.
 func (r *DryRunner) DryRun(ctx context.Context, d DryRun) (Matches, error) {
-	request, err := json.Marshal(d)
-	if err != nil {
-		return Matches{}, err
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type pong struct {
+		addr string
+		err  error
 	}
 	members := *r.members.Load()
-	err = errors.New("the cluster has none")
-	for _, i := range rand.Perm(len(members)) {
-		var reply dryRunReply
-		reply, err = r.call(ctx, members[i].Addr, request, d.Timeout)
-		if err != nil {
-			continue
+	unasked, pongs := rand.Perm(len(members)), make(chan pong, len(members))
+	err := errors.New("the cluster has none")
+	for failed := 0; failed < len(members) && ctx.Err() == nil; {
+		if len(unasked) > 0 {
+			go func(addr string) {
+				_, err := r.pool.Call(ctx, addr, methodPing)
+				pongs <- pong{addr, err}
+			}(members[unasked[0]].Addr)
+			unasked = unasked[1:]
 		}
-		if reply.Fault != nil {
-			return Matches{}, reply.Fault
+		select {
+		case <-time.After(pingPatience):
+		case p := <-pongs:
+			var reply dryRunReply
+			err = p.err
+			if err == nil {
+				reply, err = r.call(ctx, p.addr, d)
+			}
+			switch {
+			case err != nil:
+				failed++
+			case reply.Fault != nil:
+				return Matches{}, reply.Fault
+			default:
+				return reply.Matches, nil
+			}
 		}
-		return reply.Matches, nil
 	}
-	return Matches{}, apierr.New(apierr.Unavailable, "no query node could count the events: %v", err)
+	return Matches{}, cmp.Or[error](context.Cause(ctx), apierr.New(apierr.Unavailable, "no query node could count the events: %v", err))
 }
 
-// call pings first, so that a node which is paused does not use up the whole timeout.
-func (r *DryRunner) call(ctx context.Context, addr string, request []byte, timeout time.Duration) (reply dryRunReply, err error) {
-	pinging, cancel := context.WithTimeout(ctx, pingTimeout)
-	defer cancel()
-	if _, err := r.pool.Call(pinging, addr, methodPing); err != nil {
+func (r *DryRunner) call(ctx context.Context, addr string, d DryRun) (reply dryRunReply, err error) {
+	if deadline, isSet := ctx.Deadline(); isSet {
+		d.Timeout = max(time.Until(deadline), 1)
+	}
+	request, err := json.Marshal(d)
+	if err != nil {
 		return reply, err
 	}
-	if timeout == 0 {
-		timeout = DefaultTimeout
-	}
-	ctx, cancel = context.WithTimeout(ctx, min(timeout, MaxTimeout)+maxReadTimeout)
-	defer cancel()
 	body, err := r.pool.Call(ctx, addr, methodDryRun, request)
 	if err == nil {
 		err = json.Unmarshal(body, &reply)

@@ -18,7 +18,7 @@ func TestDeletesAreExactForLongValuesAndObjects(t *testing.T) {
 	for _, length := range []int{1_000_000, 999_999} {
 		me.send("long", fmt.Sprintf(`{"s": %q}`, strings.Repeat("x", length))).ok()
 	}
-	const tripled = `{"where": "length(s || s || s) = 3000000 AND (s || s || s || s) ~ 'x$'"`
+	tripled := `{"timeout": "` + harness.Patience.String() + `", "where": "length(s || s || s) = 3000000 AND (s || s || s || s) ~ 'x$'"`
 	if dry := remove("long", tripled+`, "dry_run": true}`).ok(); !strings.Contains(string(dry.body), `"matched":1`) {
 		t.Errorf("the dry run gave %s", dry.body)
 	}

@@ -39,7 +39,7 @@ func (c caller) post(path string, body object, headers ...string) reply {
 
 func (c caller) remove(where string, headers ...string) reply {
 	c.t.Helper()
-	return c.post("/v1/datasets/d/deletes", object{"where": where}, headers...)
+	return c.post("/v1/datasets/d/deletes", object{"where": where, "timeout": harness.Patience.String()}, headers...)
 }
 
 func (c caller) wantCount(want int) {

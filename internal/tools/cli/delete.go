@@ -27,7 +27,7 @@ type Delete struct {
 	Key          string        `help:"Finish the delete that was begun under this idempotency key."`
 	Positions    string        `placeholder:"JSON" help:"Repeat a delete that a restore or an accepted loss undid, and take only what it took. Give the positions that it printed, or @FILE for a file that has them."`
 	Acknowledged string        `hidden:""`
-	Timeout      time.Duration `default:"5m" help:"How long counting the events may take."`
+	Timeout      time.Duration `help:"How long counting the events may take, and then the delete with its checks. By default the count has 5 minutes, and the delete 30 s."`
 }
 
 // Run prints the count and the positions to standard output, and everything else to standard error.
@@ -44,8 +44,8 @@ func (c *Delete) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	d := client.Deletion{Where: c.Where, Force: c.Force, Positions: first, Key: c.Key}
-	matches, err := api.CountMatches(ctx, c.Dataset, d, c.Timeout)
+	d := client.Deletion{Where: c.Where, Force: c.Force, Positions: first, Key: c.Key, Timeout: c.Timeout}
+	matches, err := api.CountMatches(ctx, c.Dataset, d, cmp.Or(c.Timeout, 5*time.Minute))
 	switch refusal, refused := errors.AsType[*client.Error](err); {
 	case err == nil:
 		fmt.Printf("%s events match in %s\n", humanize.Comma(matches.Matched), c.Dataset)
