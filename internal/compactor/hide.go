@@ -59,11 +59,17 @@ func (t *task) hidden(ctx context.Context, b *shard.Block, header *block.Header,
 }
 
 // hide returns the rows of b that the snapshot's expiry and some deletes hide. each is as in replay.Hider.Hide.
-func (t *task) hide(ctx context.Context, b *shard.Block, header *block.Header, columns engine.Columns, deletes []shard.Predicate, each func(*shard.Predicate, []uint32)) (rows engine.RowSet, err error) {
+func (t *task) hide(ctx context.Context, b *shard.Block, header *block.Header, columns engine.Columns, deletes []shard.Predicate, each func(*shard.Predicate, []uint32)) (engine.RowSet, error) {
+	return t.hideBy(ctx, b, header, columns, t.snap.ExpiredIn(b), deletes, each)
+}
+
+// hideBy is hide, but leaves the expiry out unless withExpiry is set.
+func (t *task) hideBy(ctx context.Context, b *shard.Block, header *block.Header, columns engine.Columns, withExpiry bool, deletes []shard.Predicate,
+	each func(*shard.Predicate, []uint32)) (rows engine.RowSet, err error) {
 	hider := t.hider(ctx, b)
 	err = t.metered(ctx, b, header, func(ctx context.Context) (err error) {
 		in := t.columnsOf(header, columns)
-		if t.snap.ExpiredIn(b) {
+		if withExpiry {
 			in.Hidden, err = engine.Hide(ctx, in, &sql.Condition{Range: sql.Range{Max: int64(t.snap.Expiry.Before) - 1}})
 		}
 		if err == nil {

@@ -30,12 +30,16 @@ func (t *task) deletedMarks(ctx context.Context, listed []*shard.Block, inputs [
 		if !listed[i].HasIDs || len(in.Drop) == 0 || firstRecent < 0 {
 			continue
 		}
-		longGone, err := t.hide(ctx, listed[i], in.Block.Header, in.Block, deletes[:firstRecent], nil)
+		deleted := engine.RowSet(in.Drop)
+		longGone, err := t.hideBy(ctx, listed[i], in.Block.Header, in.Block, false, deletes[:firstRecent], nil)
+		if err == nil && t.snap.ExpiredIn(listed[i]) { // A deleted row keeps its mark though it has expired since.
+			deleted, err = t.hideBy(ctx, listed[i], in.Block.Header, in.Block, false, deletes, nil)
+		}
 		if err != nil {
 			return nil, err
 		}
 		err = in.Block.EachMark(in.Block.All(), in.Block.Get, func(row int, mark block.Mark) {
-			if hasRow(in.Drop, row) && !hasRow(longGone, row) {
+			if hasRow(deleted, row) && !hasRow(longGone, row) {
 				marks = append(marks, mark)
 			}
 		})

@@ -146,11 +146,11 @@ func TestAHalfDoneDeleteSparesWhatFollowsALaterReplacement(t *testing.T) {
 				_, err := d.n.Delete(keyed(t, key), acme, Deletion{Dataset: "logs", Where: "true", Key: key})
 				return err
 			}
-			wantBlocks := func(want uint32) {
+			wantBlocks := func(want int) {
 				t.Helper()
-				second := shard.AskMetadata{Dataset: d.id}
-				if _, err := shard.Ask(t.Context(), d.log, d.n.datasets.Layout.Partition(d.id, 1), &second); err != nil || second.Blocks != want {
-					t.Errorf("after %v, the second shard has %d blocks: %v", failure, second.Blocks, err)
+				second := shard.AskBlocks{Dataset: d.id, First: shard.AllTimes.First, Last: shard.AllTimes.Last}
+				if _, err := shard.Ask(t.Context(), d.log, d.n.datasets.Layout.Partition(d.id, 1), &second); err != nil || len(second.Found.Blocks) != want {
+					t.Errorf("after %v, the second shard has %d blocks: %v", failure, len(second.Found.Blocks), err)
 				}
 			}
 			wake, first := make(chan struct{}), make(chan error)

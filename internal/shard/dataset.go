@@ -51,7 +51,7 @@ type Block struct {
 	Vintage Vintage
 	// History is the Catalog's when the block's events were saved: see rollback_lineage.go.
 	History uint64
-	// HasIDs is set if the block may have the marks of events with ids, and so may need a tombstone.
+	// HasIDs is set if the block may have marks, of events or of batches, and so may need a tombstone.
 	HasIDs bool
 }
 

@@ -40,7 +40,7 @@ type AskBlocks struct {
 
 	// Found is an Excerpt, with the tombstones that meet those times.
 	Found Dataset
-	// Horizon is as in AskForgotten. It is zero unless some of what was found has ids, which needs cluster version 4.
+	// Horizon is as in AskForgotten.
 	Horizon logtypes.Time
 }
 
@@ -54,9 +54,7 @@ func (q *AskBlocks) answer(m *Machine) {
 	d := m.catalog.lookup(q.Dataset)
 	q.Found = d.Excerpt(slices.Collect(d.BlocksBetween(q.First, q.Last)))
 	q.Found.tombstones.set(without(d.Tombstones(), func(t *Tombstone) bool { return t.Times.Last < q.First || q.Last < t.Times.First }))
-	if len(q.Found.Tombstones()) > 0 || slices.ContainsFunc(q.Found.Blocks, func(b *Block) bool { return b.HasIDs }) {
-		q.Horizon = m.horizon(cmp.Or(m.memories[q.Dataset], &memory{}), m.catalog.KeyWindow)
-	}
+	q.Horizon = m.horizon(cmp.Or(m.memories[q.Dataset], &memory{}), m.catalog.KeyWindow)
 }
 
 func (q *AskBlocks) reply(c *codec.Codec) {

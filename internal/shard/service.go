@@ -79,7 +79,7 @@ func (m *Machine) awaitsService() bool {
 		}
 	}
 	for _, d := range m.catalog.datasets {
-		if d.awaitsOthers() || len(d.Tombstones()) > 0 {
+		if d.awaitsOthers() || d.isProtecting() {
 			return true
 		}
 	}

@@ -84,7 +84,7 @@ func (s *stalledService) section() codec.Section {
 	})
 }
 
-// AskSpread asks for the datasets that lie on other shards too, and whose keys wait on this one. It is of cluster version 3.
+// AskSpread asks for the datasets that lie on other shards too, and whose keys or tombstones wait on this one. It is of cluster version 3.
 type AskSpread struct{ Datasets []Spread }
 
 // Spread is one such dataset.
@@ -101,9 +101,9 @@ func (*AskSpread) ask(*codec.Codec) {}
 func (q *AskSpread) answer(m *Machine) {
 	c := m.catalog
 	for id, d := range c.datasets {
-		s, hasKeys := Spread{Dataset: id}, false
+		s, hasKeys := Spread{Dataset: id}, d.isProtecting()
 		if mem := m.memories[id]; mem != nil {
-			s.Stalled, hasKeys = c.Time < mem.stalled.until, m.hasKeys(mem)
+			s.Stalled, hasKeys = c.Time < mem.stalled.until, hasKeys || m.hasKeys(mem)
 		}
 		if c.isHome(id) {
 			s.Span, hasKeys = d.Span, d.Span > 1 && (hasKeys || d.awaitsOthers())

@@ -29,6 +29,9 @@ type Tombstone struct {
 // Tombstones returns the dataset's, in the order that they were made.
 func (d *Dataset) Tombstones() []*Tombstone { return d.tombstones.all() }
 
+// isProtecting reports whether something here keeps deleted events gone. That ages as a key does.
+func (d *Dataset) isProtecting() bool { return len(d.Tombstones()) > 0 }
+
 // IsWhole reports whether the tombstone has yet to be stripped.
 func (t *Tombstone) IsWhole() bool { return t.WholeSince != 0 }
 

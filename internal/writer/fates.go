@@ -218,7 +218,6 @@ func (f *fateFinder) settleByMarks(ctx context.Context, search *markSearch, rows
 	for _, row := range rows {
 		distinct[row.id] = true
 	}
-	search.areIDs = true
 	if err := f.lookForMarks(ctx, f.id, search, len(distinct), likely...); err != nil {
 		return err
 	}

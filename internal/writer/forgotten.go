@@ -93,13 +93,15 @@ func (b *Block) eachMark(visit func(m timedMark, isTimeless bool)) error {
 }
 
 // lookForBatches gives a record its Marks and its own copy of the batches. If the shard may have dropped a batch's
-// receipt, it searches the stored blocks for the batch's mark. A match means that the batch is a duplicate.
+// receipt, it searches the stored blocks for the batch's mark. A match means that the batch is a duplicate, also
+// if its rows have just been deleted.
 func (c *Client) lookForBatches(ctx context.Context, id shard.DatasetID, to logtypes.Shard, b *Block, record *shard.Data) ([]shard.Conflict, error) {
 	if b.Marks == nil {
 		return nil, nil
 	}
 	forgotten := c.knowledge(id).knownForgotten(to)
 	record.Marks, record.Batches = &shard.MarkCheck{Epoch: forgotten.Epoch}, slices.Clone(b.Batches)
+	record.HasIDs = true
 	doubted := map[block.Mark]int{}
 	for i, batch := range b.Batches {
 		if batch.Mark.Timed && forgotten.KeyTimes.Has(batch.Mark.Time) {
@@ -122,7 +124,7 @@ func (c *Client) lookForBatches(ctx context.Context, id shard.DatasetID, to logt
 	for mark, i := range doubted {
 		batch, seen := &record.Batches[i], search.found[mark]
 		batch.Mark.LookedUp, batch.Mark.Conclusive = true, batch.Mark.Conclusive && !search.metUnmarked
-		if err == nil && seen.presence != visible {
+		if err == nil && seen.presence == absent {
 			wasSliced, failure := c.recallSlices(ctx, id, b, i)
 			if failure != nil {
 				return nil, failure
@@ -141,7 +143,7 @@ func (c *Client) lookForBatches(ctx context.Context, id shard.DatasetID, to logt
 			conflict.Clash = shard.Reused
 		case known:
 			conflict.Shard, conflict.Position = first.Shard, first.Position
-		case seen.presence != visible:
+		case seen.presence == absent:
 			return nil, cmp.Or(err, errCannotCheck(errors.New("the request's receipt has just been forgotten")))
 		}
 		conflicts = append(conflicts, conflict)
@@ -161,7 +163,7 @@ func (c *Client) lookForEvents(ctx context.Context, id shard.DatasetID, b *Block
 	if err != nil {
 		return nil, err
 	}
-	search := markSearch{arrivals: forgottenArrivals(home), areIDs: true}
+	search := markSearch{arrivals: forgottenArrivals(home)}
 	err = b.eachMark(func(m timedMark, isTimeless bool) {
 		switch {
 		case slices.Contains(b.Marks, m.mark):

@@ -103,18 +103,18 @@ func (c *Client) listBlocks(ctx context.Context, id shard.DatasetID, home shard.
 		if err != nil {
 			return err
 		}
-		tombstones := q.Found.Tombstones()
+		tombstones, horizon := q.Found.Tombstones(), deleteHorizon(q.Horizon, c.KeyWindow)
 		isReplaced := q.Found.Settings.Generation < home.Generation // and the shard has yet to hear
 		for _, b := range slices.Backward(q.Found.Blocks) {
 			if !isReplaced {
-				lists[i] = append(lists[i], storedBlock{b, &q.Found, at, position, q.Horizon, nil})
+				lists[i] = append(lists[i], storedBlock{b, &q.Found, at, position, horizon, nil})
 			} else if b.HasIDs {
-				tombstones = append(tombstones, b.AsTombstone(position, q.Horizon))
+				tombstones = append(tombstones, b.AsTombstone(position, horizon))
 			}
 		}
 		for _, t := range tombstones {
-			if t.Deleted >= q.Horizon {
-				lists[i] = append(lists[i], storedBlock{&shard.Block{Upload: t.Upload}, &q.Found, at, position, q.Horizon, t})
+			if t.Deleted >= horizon {
+				lists[i] = append(lists[i], storedBlock{&shard.Block{Upload: t.Upload}, &q.Found, at, position, horizon, t})
 			}
 		}
 		return nil
@@ -175,6 +175,7 @@ type presence uint8
 const (
 	// absent also stands for a row that has expired, or that was deleted more than a key window ago.
 	absent presence = iota
+	// justDeleted holds for the delete's key window, even if the row expires meanwhile.
 	justDeleted
 	visible
 )
@@ -249,7 +250,7 @@ func (c *Client) presencesIn(ctx context.Context, picked *block.Block, from stor
 			return nil, err
 		}
 		for row := range presences {
-			if times.Int(row) < int64(from.in.Expiry.Before) {
+			if presences[row] == visible && times.Int(row) < int64(from.in.Expiry.Before) {
 				presences[row] = absent
 			}
 		}

@@ -18,8 +18,6 @@ type markSearch struct {
 	timed    []timedMark
 	timeless []block.Mark
 	arrivals shard.TimeRange
-	// areIDs is set for the marks of events with ids, which are looked for in tombstones too.
-	areIDs bool
 
 	client *Client
 	tenant shard.TenantID
@@ -124,7 +122,7 @@ func (s *markSearch) plan(b storedBlock) func(context.Context) error {
 	if s.arrivals.First <= times.Last && times.First <= s.arrivals.Last {
 		sought.timeless = s.timeless
 	}
-	if sought.isEmpty() || b.tombstone != nil && !s.areIDs || s.isDone() {
+	if sought.isEmpty() || s.isDone() {
 		return nil
 	}
 	known := s.client.filters.get(b)

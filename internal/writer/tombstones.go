@@ -1,6 +1,7 @@
 package writer
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,8 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/clock"
+	"github.com/lanternwatch/shardlog/internal/idempotency"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
@@ -24,12 +27,19 @@ const TombstoneMarks = 1 << 16
 func (c *Client) Horizon(ctx context.Context, id shard.DatasetID, s logtypes.Shard, window time.Duration) (logtypes.Time, error) {
 	q := shard.AskForgotten{Dataset: id, KeyWindow: window}
 	_, err := shard.Ask(ctx, c.Log, s, &q)
-	return q.Horizon, err
+	return deleteHorizon(q.Horizon, window), err
+}
+
+// deleteHorizon gives a delete the margin that a key has, so that it outlasts every try which arrived within its window.
+func deleteHorizon(ofKeys logtypes.Time, window time.Duration) logtypes.Time {
+	return idempotency.Date{Life: clock.LifeFor(window)}.ArrivalFor(ofKeys)
 }
 
 // PutTombstones stores marks in blocks that have nothing else, for a record that is about to be appended.
 func (c *Client) PutTombstones(ctx context.Context, id shard.DatasetID, s logtypes.Shard, marks []block.Mark) (uploads []shard.Upload, _ error) {
-	for marks := range slices.Chunk(slices.Compact(marks), TombstoneMarks) { // The rows of a batch without ids share a mark.
+	marks = slices.Compact(marks) // The rows of a batch without ids share a mark, and many are neighbours.
+	slices.SortFunc(marks, func(a, b block.Mark) int { return bytes.Compare(a[:], b[:]) })
+	for marks := range slices.Chunk(slices.Compact(marks), TombstoneMarks) {
 		data, err := block.OfMarks(marks)
 		if err != nil {
 			return nil, err

@@ -3,6 +3,7 @@ package elastic
 import (
 	"context"
 	"fmt"
+	"net/http/httptest"
 	"slices"
 	"strings"
 	"sync"
@@ -14,7 +15,9 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
+	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/dataset"
+	"github.com/lanternwatch/shardlog/internal/gateway/intake"
 	"github.com/lanternwatch/shardlog/internal/ingest"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/shard"
@@ -195,4 +198,55 @@ func TestADeletedDocumentStaysDeletedThroughAnOutage(t *testing.T) {
 		time.Sleep(3 * time.Hour)
 		f.wantDoubted(node, timedDocuments(1, 9, 100), 1, 9)
 	})
+}
+
+// WRI2. The request's receipt has long gone, so only its mark tells the resend.
+func TestARequestWithoutIDsStaysDeletedForAKeyWindow(t *testing.T) {
+	for name, remove := range map[string]func(*fleet, *ledger){
+		"hidden":         func(f *fleet, node *ledger) { f.deleteWhere(node, "id < 2") },
+		"erased":         func(f *fleet, node *ledger) { f.deleteWhere(node, "id < 2"); f.erase(hasIDBelow(2)) },
+		"removed unread": func(f *fleet, node *ledger) { f.deleteWhere(node, allTimes); f.strip() },
+		"replaced":       (*fleet).replaceAll,
+	} {
+		t.Run(name, func(t *testing.T) {
+			withNode(t, func(f *fleet, node *ledger) {
+				f.send(node, timedLines(0, 1))
+				f.send(node, timedLines(2))
+				f.serve(3 * time.Hour)
+				remove(f, node)
+				f.serve(50 * time.Minute)
+				rows := len(f.rows())
+				if told := f.conflicts(node, timedLines(0, 1)); told != 2 || len(f.rows()) != rows {
+					t.Errorf("%d items got 409, and %d rows became %d", told, rows, len(f.rows()))
+				}
+				f.serve(3 * time.Hour)
+				if told := f.conflicts(node, timedLines(0, 1)); told != 0 || len(f.rows()) != rows+2 {
+					t.Errorf("after the window %d items got 409, and %d rows became %d", told, rows, len(f.rows()))
+				}
+			})
+		})
+	}
+}
+
+// conflicts counts the items that a request gets 409 for.
+func (f *fleet) conflicts(l *ledger, body string) int {
+	r := httptest.NewRequest("POST", "/_bulk", strings.NewReader(body)).WithContext(f.arrive())
+	w := httptest.NewRecorder()
+	orPanic(Bulk(intake.New(l, 64<<20, nil, nil), r, ingest.Tenant{ID: 1}, l.limits)).ServeHTTP(w, r)
+	return strings.Count(w.Body.String(), `"status":409`)
+}
+
+func hasIDBelow(n int64) func(block.Row) bool {
+	return func(r block.Row) bool { return r.Fields["id"].(int64) < n }
+}
+
+// WRI10.
+func TestADeleteOutlastsATryThatArrivedWithinItsWindow(t *testing.T) {
+	for _, where := range []string{"id = 1", allTimes} {
+		withForgottenDocuments(t, func(f *fleet, node *ledger) {
+			f.deleteWhere(node, where)
+			f.serve(time.Hour + 90*time.Second)
+			f.wantDoubted(node, timedDocuments(1), 1)
+		})
+	}
 }
