@@ -18,7 +18,6 @@ import (
 	"github.com/lanternwatch/shardlog/internal/alert/notify"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
-	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/control"
 	"github.com/lanternwatch/shardlog/internal/disk"
@@ -43,7 +42,6 @@ type simCluster struct {
 	nodes    map[string]*simNode
 	audience *audience
 	firing   atomic.Pointer[onlyHosts]
-	version  atomic.Uint32
 	running  sync.WaitGroup
 }
 
@@ -68,7 +66,6 @@ func withCluster(t *testing.T, queryNodes int, shards uint32, test func(c *simCl
 		c.log = logtest.New(func(s logtypes.Shard) log.Machine { return shard.NewMachine(c.layout, s) })
 		controlLog := logtest.New(func(logtypes.Shard) log.Machine { return control.NewMachine() })
 		c.view = control.NewView(controlLog, []cluster.Member{{Name: "q", Role: cluster.Query}}, slog.New(slog.DiscardHandler))
-		c.version.Store(uint32(version.Latest()))
 		c.fire()
 		t.Cleanup(func() {
 			c.running.Wait()
@@ -111,7 +108,6 @@ func (c *simCluster) start(name string, configure func(*Config)) *simNode {
 	cfg := Config{
 		Name: name, Log: n, Layout: c.layout, View: c.view, Peers: NewPeers(pool, c.members), Server: c.network.Serve(c.t, name),
 		Queries: simQueries{node: n}, Notifier: notify.NewClientOver(c.audience), Clock: trueClock{}, Dir: dir,
-		ClusterVersion: func() version.Cluster { return version.Cluster(c.version.Load()) },
 	}
 	configure(&cfg)
 	n.Evaluator = NewEvaluator(cfg, slog.New(slog.DiscardHandler), prometheus.NewRegistry())

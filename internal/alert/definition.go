@@ -175,18 +175,6 @@ func formatUnlessZero(d time.Duration) string {
 // text returns the query, in whichever language.
 func (d *Definition) text() string { return cmp.Or(d.SQL, d.PromQL) }
 
-// checkAtV3 refuses what takes cluster version 4.
-func (d *Definition) checkAtV3() error {
-	switch {
-	case d.PromQL != "" || d.KeepFiringFor != "" || d.Limit != 0:
-		return apierr.New(apierr.Conflict, `until 'shardlog upgrade finalize', a rule can't have "promql", "keep_firing_for" or "limit"`)
-	case d.hasTemplates():
-		return apierr.New(apierr.Conflict,
-			"until 'shardlog upgrade finalize', labels take no templates, and annotations only $labels.NAME, $values.NAME and $value")
-	}
-	return nil
-}
-
 // load returns the evaluations in an hour of a normalized definition, rounded up.
 func (d *Definition) load() uint64 {
 	if d.Paused {
@@ -228,15 +216,13 @@ func encodeObject[V any](m map[string]V) string { return string(encode(orEmpty(m
 type schedule struct {
 	sql string
 	// promql is set in place of sql.
-	promql              promQuery
-	keepFiringFor       time.Duration
-	limit               int
-	unknownFields       query.UnknownFields
-	every, hold         time.Duration
-	eraseLabels, paused bool
-	unweighted          bool
-	// isAtV4 is whether cluster version 4 was active when the definition was read.
-	isAtV4                      bool
+	promql                      promQuery
+	keepFiringFor               time.Duration
+	limit                       int
+	unknownFields               query.UnknownFields
+	every, hold                 time.Duration
+	eraseLabels, paused         bool
+	unweighted                  bool
 	labels                      ruleLabels
 	labelsJSON, annotationsJSON string
 	formerlyRead, formerSources []string
@@ -252,7 +238,7 @@ type schedule struct {
 	keys     *inspect.GroupingKeys
 }
 
-func parseSchedule(stored string, isAtV4 bool) (*schedule, error) {
+func parseSchedule(stored string) (*schedule, error) {
 	var d Definition
 	if err := json.Unmarshal([]byte(stored), &d); err != nil {
 		return nil, err
@@ -266,12 +252,12 @@ func parseSchedule(stored string, isAtV4 bool) (*schedule, error) {
 	s.formerlyRead, s.formerLabels, s.formerSources = d.FormerlyRead, d.FormerLabels, d.FormerSources
 	s.unweighted = d.Weighted != nil && !*d.Weighted
 	s.unknownFields, _ = query.ParseUnknownFields(d.UnknownFields)
-	s.isAtV4, s.labels = isAtV4, newRuleLabels(d.Labels, isAtV4)
+	s.labels = newRuleLabels(d.Labels)
 	s.labelsJSON = s.labels.withoutRow()
 	if len(d.Annotations) > 0 {
 		s.annotationsJSON = encodeObject(d.Annotations)
 	}
-	if isAtV4 && needsExpansion(d.Annotations) {
+	if needsExpansion(d.Annotations) {
 		s.annotationsJSON = notify.MarkTemplates(s.annotationsJSON)
 	}
 	return s, cmp.Or(everyErr, holdErr, keepErr, offsetErr)

@@ -287,7 +287,7 @@ func (d *directory) pollPage(ctx context.Context) (more bool, err error) {
 		return false, err
 	}
 	for i := range q.Rules {
-		e.noteRollback(&q.Rules[i], position)
+		q.Rules[i].NoteRollback(position) // so that it shows what its targets may not know, as its next record will
 	}
 	for _, tenant := range q.Tenants {
 		if e.cfg.View.Dropped(tenant) {
@@ -359,9 +359,6 @@ func (d *directory) install(rule *rules.Rule, spread time.Duration) {
 	}
 	r := newRunner(d.term.ctx, d, rule.ID)
 	d.term.runners[rule.ID], r.silences = r, d.last.silences[rule.ID.Tenant]
-	if !d.evaluator.isAtV4() && needsRetelling(rule, d.last.history) {
-		r.restored = rule
-	}
 	r.start(rule, d.peerStatusLocked(), rand.N(spread))
 }
 

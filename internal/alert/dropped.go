@@ -35,7 +35,7 @@ func (d *directory) purge(tenant shard.TenantID) {
 	defer cancel()
 	for !d.windDown(grace, tenant) && beat.Sleep(grace, pollEvery) {
 	}
-	if d.evaluator.isAtV4() && d.keepEnds(tenant) != nil {
+	if d.keepEnds(tenant) != nil {
 		return // the next poll tries again
 	}
 	_, _ = d.evaluator.append(d.ctx, d.shard, &rules.PurgeTenant{Tenant: tenant}) // or else after the next poll

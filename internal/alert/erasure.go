@@ -387,7 +387,7 @@ func (r *runner) endErasedAlerts(ctx context.Context, rule *rules.Rule, s *sched
 // isErasureOverdue reports whether alerts can wait no longer for an answer. Before cluster version 4 they wait for good.
 func (r *runner) isErasureOverdue(ctx context.Context) bool {
 	e := r.directory.evaluator
-	return ctx.Err() == nil && e.clock.now() >= r.erasure.giveUp && e.isAtV4()
+	return ctx.Err() == nil && e.clock.now() >= r.erasure.giveUp
 }
 
 // endUnverified ends alerts whose labels must go, though their events may remain. Targets match an end by its labels, so the

@@ -16,7 +16,6 @@ import (
 	"github.com/lanternwatch/shardlog/internal/alert/notify"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
-	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/control"
 	"github.com/lanternwatch/shardlog/internal/disk"
 	"github.com/lanternwatch/shardlog/internal/log"
@@ -55,8 +54,6 @@ type Config struct {
 	Hurry    bool
 	// Muted holds back what is undelivered, and silences what begins.
 	Muted bool
-	// ClusterVersion is the View's.
-	ClusterVersion func() version.Cluster
 	// Dir is the node's folder.
 	Dir disk.Dir
 	// Cordoned, if set, reports whether the node should leave its rules to any other that is willing.
@@ -158,8 +155,6 @@ func (e *Evaluator) Run(ctx context.Context) error {
 		e.decide(ctx)
 	}
 }
-
-func (e *Evaluator) isAtV4() bool { return e.cfg.ClusterVersion() >= version.V4 }
 
 func (e *Evaluator) cordoned() bool { return e.cfg.Cordoned != nil && e.cfg.Cordoned() }
 
@@ -321,7 +316,7 @@ func (e *Evaluator) handleRelay(ctx context.Context, request notify.RelayedCall)
 }
 
 func (e *Evaluator) handleTry(ctx context.Context, request tryRequest) (tryReply, error) {
-	s, err := parseSchedule(request.Definition, e.isAtV4())
+	s, err := parseSchedule(request.Definition)
 	if err != nil {
 		return tryReply{}, err
 	}

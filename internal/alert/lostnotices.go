@@ -47,9 +47,6 @@ type heldKeys struct {
 func (e *Evaluator) watchForLostNotices(ctx context.Context) {
 	absences := map[string]*absence{}
 	for beat.Sleep(ctx, silenceCheckEvery) {
-		if !e.isAtV4() {
-			continue
-		}
 		directories := map[place.Node][]*directory{}
 		for _, d := range e.followed() {
 			if len(d.pagingRules()) == 0 {

@@ -12,7 +12,6 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
 	"github.com/lanternwatch/shardlog/internal/base/value"
-	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/control"
 	"github.com/lanternwatch/shardlog/internal/log"
@@ -56,7 +55,7 @@ func newEvaluatedRule(t *testing.T) sendingRule {
 		t.Fatal(err)
 	}
 	logs := logtest.New(func(s logtypes.Shard) log.Machine { return shard.NewMachine(shard.Layout{Shards: 1}, s) })
-	e := &Evaluator{cfg: Config{Log: logs, View: view, Queries: oneRow{}, ClusterVersion: version.Latest}, clock: clock{trueClock{}}, logger: quiet}
+	e := &Evaluator{cfg: Config{Log: logs, View: view, Queries: oneRow{}}, clock: clock{trueClock{}}, logger: quiet}
 	e.metrics = newMetrics(e, prometheus.NewRegistry())
 	r := sendingRule{newRunner(ctx, &directory{evaluator: e}, rules.ID{Tenant: tenant.ID, Name: "r"}), t, logs}
 	r.rule, r.due, r.overdue = new(rules.Rule), time.NewTimer(0), time.NewTimer(0)

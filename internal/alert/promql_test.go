@@ -32,7 +32,7 @@ func TestASeriesIsAnAlert(t *testing.T) {
 		1234567: `{"value":1234567} up v 1234567 1.235M`, 1e-9: `{"value":1e-9} up v 1e-9 1n`,
 		math.Inf(1): `{} up v +Inf +Inf`, math.Inf(-1): `{} up v -Inf -Inf`, math.NaN(): `{} up v  `,
 	} {
-		alerts, err := observed(t, d, true, "", series(v, "__name__", "up", "value", "v", "job", `a"b`))
+		alerts, err := observed(t, d, "", series(v, "__name__", "up", "value", "v", "job", `a"b`))
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -54,7 +54,7 @@ func TestASeriesIsAnAlert(t *testing.T) {
 func TestAnswersThatARuleInPromQLCannotUse(t *testing.T) {
 	a, b := series(1, "__name__", "a", "user", "secret"), series(1, "__name__", "b", "user", "secret")
 	for limit, want := range []string{"the metric's name", `"limit" is 1`} {
-		_, err := observed(t, Definition{PromQL: "x", Limit: limit}, true, "", a, b)
+		_, err := observed(t, Definition{PromQL: "x", Limit: limit}, "", a, b)
 		if err == nil || !strings.Contains(err.Error(), want) || strings.Contains(err.Error(), "secret") {
 			t.Errorf("got %v, want %s", err, want)
 		}
@@ -68,11 +68,6 @@ func TestTheKeysOfARuleInPromQL(t *testing.T) {
 	} {
 		if _, err := d.normalized("r"); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %s", err, want)
-		}
-	}
-	for _, d := range []Definition{{PromQL: "x"}, {SQL: "SELECT 1", KeepFiringFor: "1m"}, {SQL: "SELECT 1", Limit: 1}} {
-		if d.checkAtV3() == nil {
-			t.Errorf("%+v is taken before cluster version 4", d)
 		}
 	}
 }

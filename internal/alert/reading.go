@@ -14,7 +14,6 @@ import (
 // to tell if the evaluator is lost together with the log.
 type reading struct {
 	through  logtypes.Position
-	history  uint64 // of the shard's log
 	tenants  []shard.TenantID
 	rules    map[rules.ID]*rules.Rule
 	silences map[shard.TenantID]rules.Silences
@@ -50,7 +49,7 @@ func (r *reading) add(q *rules.AskRules, position logtypes.Position) (gone []rul
 	for _, rule := range q.Rules {
 		lazymap.Put(&r.rules, rule.ID, &rule)
 	}
-	r.through, r.history = position, position.History()
+	r.through = position
 	if q.More {
 		r.through = q.Rules[len(q.Rules)-1].Touched
 	}

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/rules"
 )
 
@@ -44,13 +43,6 @@ func withReleased(set []rules.Alert, rule *rules.Rule, answer *wholeAnswer, sile
 	}
 	slices.SortFunc(set, func(a, b rules.Alert) int { return cmp.Compare(a.Labels, b.Labels) })
 	return set
-}
-
-// noteRollback has a reading of a rule show what its targets may not know, as its next record will.
-func (e *Evaluator) noteRollback(rule *rules.Rule, readAt logtypes.Position) {
-	if e.isAtV4() {
-		rule.NoteRollback(readAt)
-	}
 }
 
 // unknownOnceReleased returns why a rule is unknown, once the targets that have not been told can be. It needs r.mu.

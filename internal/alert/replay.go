@@ -46,7 +46,7 @@ type pastAnswer struct {
 func (r *Replay) Run(ctx context.Context, d Definition, over time.Duration, samples int) error {
 	d, err := d.normalized(d.Name)
 	if err == nil {
-		r.schedule, err = parseSchedule(string(encode(d)), true)
+		r.schedule, err = parseSchedule(string(encode(d)))
 	}
 	if err != nil {
 		return err

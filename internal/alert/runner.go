@@ -76,8 +76,6 @@ type runner struct {
 	senders map[rules.Address]*sender
 	// calledAt is when this runner first saw the rule's latest roll call.
 	calledAt time.Time
-	// restored is the first reading, if that needsRetelling, until the first whole answer.
-	restored *rules.Rule
 	// keepsSeenAfter ends keep_firing_for for the alerts that were last seen by then, since a delete may have taken their labels.
 	keepsSeenAfter logtypes.Time
 	// silences are the tenant's, as the directory last read them.
@@ -188,7 +186,7 @@ func (r *runner) redefine() {
 	if r.rule.Deleted() {
 		return
 	}
-	s, err := parseSchedule(r.rule.Definition, r.directory.evaluator.isAtV4())
+	s, err := parseSchedule(r.rule.Definition)
 	if err != nil {
 		r.problem = "this node cannot read the rule's definition: " + err.Error()
 		return
@@ -247,10 +245,6 @@ func (r *runner) enqueue() {
 	if r.stopped || r.busy || !r.schedule.runs() {
 		return
 	}
-	if r.schedule.isAtV4 != r.directory.evaluator.isAtV4() {
-		r.redefine() // which has it due again
-		return
-	}
 	r.busy, r.roundsWhenDue = true, r.directory.evaluator.rounds.begun.Load()
 	r.expectAnswer()
 	tenant, _ := r.tenant(r.rule)
@@ -275,7 +269,6 @@ func (r *runner) run() {
 	var answer *wholeAnswer
 	err := errSuperseded
 	if s.runs() && !stopped && r.directory.peerStatus().current {
-		r.noteUntold()
 		answer, err = r.evaluate(rule, s, begun)
 	}
 
@@ -311,10 +304,6 @@ func (r *runner) run() {
 		r.setUnrecorded(false)
 		r.overdue.Reset(time.Until(r.answered.Add(s.unknownAfter())))
 		r.due.Reset(r.untilNext())
-		if r.restored != nil && !e.cfg.Muted {
-			go r.retell(r.restored)
-		}
-		r.restored = nil
 	}
 }
 
@@ -427,7 +416,7 @@ func (r *runner) evaluate(rule *rules.Rule, s *schedule, roundsWhenDue uint64) (
 	record.Positions, record.MaxBytes = answer.positions, uint64(tenant.Limits.Get(quota.AlertStateBytes))
 	record.Set, record.Gone = Transition(rule.Alerts, answer.alerts, now, s.hold, restart)
 	record.Set, record.Kept = withReleased(record.Set, rule, answer, silences), answer.kept
-	lacksStart := func(a rules.Alert) bool { return a.Firing && a.Start == 0 && e.isAtV4() } // it fired at version 3
+	lacksStart := func(a rules.Alert) bool { return a.Firing && a.Start == 0 } // it fired at version 3
 	if len(record.Set)+len(record.Gone) == 0 && rule.Error == "" && !slices.ContainsFunc(rule.Alerts, lacksStart) && !slices.ContainsFunc(rule.Alerts, answer.changesLapse) {
 		return answer, nil
 	}
@@ -468,17 +457,12 @@ func noCapacity(rule *rules.Rule, limit uint64) error {
 }
 
 func (r *runner) newRecord(rule *rules.Rule, s *schedule, now logtypes.Time, queryTime time.Duration) *rules.Evaluation {
-	e := r.directory.evaluator
-	record := &rules.Evaluation{
+	return &rules.Evaluation{
 		Rule: r.id, Version: rule.Version, Now: now, Deadline: now.Add(queryTime + appendTimeout),
 		Labels: s.labelsJSON, Annotations: s.annotationsJSON, KeepUndelivered: true, WithStarts: true,
 		WithValues: notify.QuotesValues(s.annotationsJSON) || s.isPromQL(), // they have the metric's name
-		Muted:      e.cfg.Muted, CapsBacklogs: true,
+		Muted:      r.directory.evaluator.cfg.Muted, CapsBacklogs: true, NextOutage: rule.UpcomingOutage(),
 	}
-	if e.isAtV4() {
-		record.NextOutage = rule.UpcomingOutage()
-	}
-	return record
 }
 
 // record appends an evaluation, and then reads the rule again whatever the verdict was.
@@ -507,7 +491,7 @@ func (r *runner) read(ctx context.Context, q *rules.AskRule) error {
 	if q.Rule == nil {
 		signal(r.directory.wake)
 	} else {
-		e.noteRollback(q.Rule, position)
+		q.Rule.NoteRollback(position)
 		r.install(q.Rule)
 	}
 	return nil
@@ -578,9 +562,7 @@ func (r *runner) recordUnknown(rule *rules.Rule, s *schedule, reason error) erro
 	r.mu.Unlock()
 	record := r.newRecord(rule, s, r.directory.evaluator.clock.now(), 0)
 	record.Error, record.Noticed, record.Outage = describe(reason), noticed, rule.UpcomingOutage()
-	if record.NextOutage != 0 {
-		record.NextOutage++
-	}
+	record.NextOutage++
 	err := errSuperseded
 	if !r.directory.peerStatus().isolated { // the log may come back into reach before the peers do
 		// A call that is stuck may not return at its deadline.

@@ -244,7 +244,7 @@ func (e *Evaluator) delivered(rule rules.ID, to rules.Address, through uint64, u
 // giveUp passes over a batch. PagerDuty stays owed its ends.
 func (s *sender) giveUp(batch []notify.Message) {
 	var keys []rules.DedupKey
-	if s.address.Type == notify.PagerDuty && s.runner.directory.evaluator.isAtV4() {
+	if s.address.Type == notify.PagerDuty {
 		keys = notify.ResolveKeys(batch)
 	}
 	s.unresolved, s.expired = append(s.unresolved, keys...), s.expired+uint64(len(batch)-len(keys))

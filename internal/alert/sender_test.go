@@ -13,7 +13,6 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/alert/notify"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
-	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/control"
 	"github.com/lanternwatch/shardlog/internal/disk"
 	"github.com/lanternwatch/shardlog/internal/log"
@@ -43,7 +42,7 @@ func newSendingRule(t *testing.T, taken bool) sendingRule {
 
 func newSendingRuleOn(t *testing.T, l *logtest.Log, c Clock, taken bool) sendingRule {
 	e := &Evaluator{cfg: Config{Log: l, Notifier: notify.NewClient(new(notify.Policy))}, clock: clock{c}, logger: slog.New(slog.DiscardHandler)}
-	e.ctx, e.metrics, e.cfg.ClusterVersion = t.Context(), newMetrics(e, prometheus.NewRegistry()), version.Latest
+	e.ctx, e.metrics = t.Context(), newMetrics(e, prometheus.NewRegistry())
 	e.cfg.View = control.NewView(nil, nil, e.logger)
 	dir, err := disk.OpenDir(t.TempDir())
 	if err != nil {

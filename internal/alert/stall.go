@@ -89,7 +89,7 @@ func (d *directory) probe(ctx context.Context, id rules.ID) bool {
 	if rule == nil {
 		return true
 	}
-	s, err := parseSchedule(rule.Definition, e.isAtV4())
+	s, err := parseSchedule(rule.Definition)
 	tenant, isKnown := e.cfg.View.Tenant(rule.TenantName)
 	if err != nil || !s.runs() || !isKnown || tenant.ID != id.Tenant {
 		return true

@@ -11,7 +11,6 @@ import (
 	"github.com/lanternwatch/shardlog/internal/alert/notify"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
-	"github.com/lanternwatch/shardlog/internal/base/version"
 	agreed "github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/control"
 	"github.com/lanternwatch/shardlog/internal/idempotency"
@@ -41,9 +40,8 @@ type Store struct {
 	PublicURL string
 	// Clock, if set, dates changes, so that one which was held up can't undo a later one.
 	Clock *agreed.Clock
-	// ClusterVersion and CheckPromQL are needed only to put rules. The latter refuses an expression that no rule can have.
-	ClusterVersion func() version.Cluster
-	CheckPromQL    func(text string) error
+	// CheckPromQL refuses an expression that no rule can have. It is needed only to put rules.
+	CheckPromQL func(text string) error
 	// Charge counts a call against the tenant's rate, or refuses it. Only writes need it.
 	Charge func(control.Tenant) error
 
@@ -226,9 +224,6 @@ func (s *Store) checked(ctx context.Context, id rules.ID, d Definition) (Definit
 	if err == nil {
 		d, err = d.normalized(id.Name)
 	}
-	if err == nil && s.ClusterVersion() < version.V4 {
-		err = d.checkAtV3()
-	}
 	for _, address := range d.addresses() {
 		if err == nil {
 			err = s.Policy.Check(ctx, notify.URLOf(address))
@@ -285,7 +280,7 @@ func (s *Store) replacement(ctx context.Context, by control.Grant, id rules.ID, 
 		return nil, err
 	}
 	record := &rules.PutRule{Rule: id, TenantName: by.Tenant.Name, Seen: seen, Definition: stored, Addresses: d.addresses(), Load: d.load()}
-	record.KeepsEnds, record.TellsTargets = true, s.ClusterVersion() >= version.V4
+	record.KeepsEnds, record.TellsTargets = true, true
 	err = checkUsage(by.Tenant.Limits, &q, record)
 	if err == nil && old.Paused && !d.Paused {
 		record.Resumed, err = s.now(ctx)

@@ -11,9 +11,6 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 )
 
-// Labels say which alert a row is, so all evaluators must expand them alike. Templates therefore wait for cluster version 4.
-// Until then a stored rule's labels stay as they were written, and its annotations have only their placeholders filled.
-
 // checkTemplates refuses a label or an annotation that can't work.
 func (d *Definition) checkTemplates() error {
 	for kind, texts := range d.texts {
@@ -31,11 +28,6 @@ func (d *Definition) texts(yield func(kind string, texts map[string]string) bool
 	_ = yield("label", d.Labels) && yield("annotation", d.Annotations)
 }
 
-// hasTemplates reports whether a definition needs cluster version 4.
-func (d *Definition) hasTemplates() bool {
-	return slices.ContainsFunc(slices.Collect(maps.Values(d.Labels)), template.HasActions) || needsExpansion(d.Annotations)
-}
-
 func needsExpansion(annotations map[string]string) bool {
 	return slices.ContainsFunc(slices.Collect(maps.Values(annotations)), func(text string) bool { return !template.HasOnlyPlaceholders(text) })
 }
@@ -47,10 +39,10 @@ type ruleLabels struct {
 }
 
 // newRuleLabels takes a label that is no template as it is. Only an earlier release can have accepted one with braces.
-func newRuleLabels(written map[string]string, expands bool) (own ruleLabels) {
+func newRuleLabels(written map[string]string) (own ruleLabels) {
 	own.fixed, own.templates = map[string]string{}, map[string]*template.Template{}
 	for name, text := range written {
-		if t, err := template.Parse(text); expands && err == nil && template.HasActions(text) {
+		if t, err := template.Parse(text); err == nil && template.HasActions(text) {
 			own.templates[name] = t
 		} else {
 			own.fixed[name] = text

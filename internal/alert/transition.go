@@ -92,9 +92,6 @@ func (s *schedule) alertsOf(columns []Column, rows [][]value.Value, now logtypes
 	alerts, rowWith, bytes := make([]rules.Alert, 0, len(rows)), make(map[string]int, len(rows)), 0
 	for i, row := range rows {
 		labels, values := s.split(columns, names, row)
-		if !s.isAtV4 {
-			values = notify.PlainValues(values)
-		}
 		if err := s.labels.addTo(labels, values, now); err != nil {
 			return nil, err
 		}

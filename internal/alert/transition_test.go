@@ -13,10 +13,10 @@ import (
 )
 
 // observed returns the alerts of some rows, whose columns are given as "name:type".
-func observed(t *testing.T, d Definition, isAtV4 bool, columns string, rows ...[]value.Value) ([]rules.Alert, error) {
+func observed(t *testing.T, d Definition, columns string, rows ...[]value.Value) ([]rules.Alert, error) {
 	t.Helper()
 	d.Every, d.For = "1s", "0s"
-	s, err := parseSchedule(string(encode(d)), isAtV4)
+	s, err := parseSchedule(string(encode(d)))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -43,7 +43,7 @@ func TestTheFirstValueDoesNotMoveWhenItIsNull(t *testing.T) {
 		{"k:mixed a:mixed n:number", [][]value.Value{{text, null, seven}, {value.String("y"), text, seven}}, "7"},
 		{"k:number a:number n:number", [][]value.Value{{null, seven, null}}, "7"},
 	} {
-		alerts, err := observed(t, Definition{SQL: "SELECT k, max(a) AS a, count(*) AS n FROM d GROUP BY k"}, true, test.columns, test.rows...)
+		alerts, err := observed(t, Definition{SQL: "SELECT k, max(a) AS a, count(*) AS n FROM d GROUP BY k"}, test.columns, test.rows...)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -66,7 +66,7 @@ func TestEqualLabelsAreExplained(t *testing.T) {
 		"own label of that name replaces":                        {Definition{SQL: grouped, Labels: map[string]string{"status": "x"}}, value.Int(1), value.Int(2)},
 		"select every grouping key":                              {Definition{SQL: grouped + ", host"}, value.Int(503), value.Int(503)},
 	} {
-		_, err := observed(t, test.Definition, true, "status:mixed n:number", []value.Value{test.a, value.Int(1)}, []value.Value{test.b, value.Int(2)})
+		_, err := observed(t, test.Definition, "status:mixed n:number", []value.Value{test.a, value.Int(1)}, []value.Value{test.b, value.Int(2)})
 		if err == nil || !strings.Contains(err.Error(), want) || strings.Contains(err.Error(), "503") {
 			t.Errorf("got %v, want %s", err, want)
 		}
@@ -79,18 +79,15 @@ func TestLabelsAreTemplatesFromVersion4(t *testing.T) {
 		"host": "{{ $labels.host | stripPort }}", "level": "{{ if gt $value 5.0 }}page{{ end }}", "team": "db",
 	}}
 	rows := [][]value.Value{{value.String("a:1"), value.Int(9)}, {value.String("{{ 1 }}"), value.Int(1)}}
-	alerts, err := observed(t, d, true, "host:mixed n:number", rows...)
+	alerts, err := observed(t, d, "host:mixed n:number", rows...)
 	if err != nil || alerts[0].Labels != `{"host":"a","level":"page","team":"db"}` || alerts[1].Labels != `{"host":"{{ 1 }}","team":"db"}` {
 		t.Errorf("got %+v, %v", alerts, err)
 	}
-	if own := newRuleLabels(d.Labels, true).withoutRow(); own != `{"team":"db"}` {
+	if own := newRuleLabels(d.Labels).withoutRow(); own != `{"team":"db"}` {
 		t.Errorf("its being unknown has the labels %s", own)
 	}
-	if alerts, err := observed(t, d, false, "host:mixed n:number", rows[0]); err != nil || alerts[0].Labels != encodeObject(d.Labels) {
-		t.Errorf("at version 3, got %+v, %v", alerts, err)
-	}
 	d.Labels["level"] = "{{ $labels.host | humanize }}"
-	if _, err := observed(t, d, true, "host:mixed n:number", rows[0]); err == nil || strings.Contains(err.Error(), "a:1") {
+	if _, err := observed(t, d, "host:mixed n:number", rows[0]); err == nil || strings.Contains(err.Error(), "a:1") {
 		t.Errorf("got %v, want an error that quotes no label", err)
 	}
 }

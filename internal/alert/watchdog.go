@@ -18,7 +18,7 @@ import (
 // that and whatever else the targets are owed. Of the ingest nodes that are ranked for a shard, the first that lives does this.
 //
 // The query nodes may only be out of its reach. So before it calls a rule unknown, it holds a roll call through the log.
-// That takes cluster version 4. It gives no notices, since without the log it can't tell.
+// It gives no notices, since without the log it can't tell.
 
 // rollCallWait is how long an evaluator has to poll a rule and answer its roll call.
 const rollCallWait = 3 * time.Second
@@ -33,7 +33,7 @@ func (e *Evaluator) watchQueryNodes(ctx context.Context) {
 	witness := int(xxh3.HashString(e.cfg.Name) >> 33) // while this query node answers, no other is called
 	for beat.Sleep(ctx, watchEvery) {
 		nodes := e.cfg.Peers.table.Load().Nodes()
-		if len(nodes) == 0 || !e.isAtV4() {
+		if len(nodes) == 0 {
 			continue
 		}
 		witness %= len(nodes)

@@ -46,7 +46,7 @@ func (n *node) alertStore(queryNodes *rpc.Pool) *alert.Store {
 	peers := alert.NewPeers(queryNodes, queryMembers.founders(n.file))
 	queryMembers.watch(n, peers.SetMembers)
 	return &alert.Store{Log: n.log, Layout: n.layout(), Policy: n.notifyPolicy, Peers: peers, Redactor: notify.Redactor{Key: n.file.Secret}, PublicURL: n.site.PublicURL, Clock: n.clock,
-		ClusterVersion: n.view.ClusterVersion, CheckPromQL: prom.CheckRule}
+		CheckPromQL: prom.CheckRule}
 }
 
 func (n *node) evaluateAlerts(queries *query.Node, server *rpc.Server, queryNodes *rpc.Pool) {
@@ -74,7 +74,7 @@ func (n *node) runEvaluator(cfg alert.Config) *alert.Evaluator {
 	}
 	n.closers = append(n.closers, cfg.Notifier.Close)
 	cfg.Name, cfg.Log, cfg.Layout, cfg.View, cfg.Peers = n.self.Name, n.log, n.layout(), n.view, n.api.Alerts.Peers
-	cfg.Clock, cfg.Hurry, cfg.Muted, cfg.ClusterVersion = n.clock, n.file.Hurry, n.file.MuteAlerts, n.view.ClusterVersion
+	cfg.Clock, cfg.Hurry, cfg.Muted = n.clock, n.file.Hurry, n.file.MuteAlerts
 	evaluator := alert.NewEvaluator(cfg, n.logger, n.metrics)
 	n.tasks = append(n.tasks, evaluator.Run)
 	return evaluator
