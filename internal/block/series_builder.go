@@ -7,6 +7,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/lanternwatch/shardlog/internal/base/intern"
+	"github.com/lanternwatch/shardlog/internal/base/lazymap"
 )
 
 // SeriesBuilder gathers samples for a block. The zero value is empty.
@@ -26,7 +27,24 @@ type SeriesBuilder struct {
 	latest  *labelBuilder
 	first   labelBuilder
 	bytes   int
+	// waiting is the size of the values that have been given, but not yet copied.
+	waiting int
+	// long has the code of each long value that a label has had in this request. Many series may name one, at two bytes each.
+	long map[longValue]uint32
 }
+
+// longValue stands for a value by where it lies in the request.
+type longValue struct {
+	label *labelBuilder
+	first *byte
+	size  int
+}
+
+// longValueBytes is the size from which looking a value up is cheaper than reading it.
+const longValueBytes = 512
+
+// bytesPerTextByte allows for a dictionary's growth, and for its encoding.
+const bytesPerTextByte = 4
 
 type labelBuilder struct {
 	// value is the last that was given, and spelling its bytes in the request. Both are the request's memory.
@@ -47,14 +65,15 @@ func (b *SeriesBuilder) Rows() int { return b.samples.Len() }
 // Labels counts the names of labels so far.
 func (b *SeriesBuilder) Labels() int { return b.names.Len() }
 
-// Bytes is about the memory that the samples so far take, and that Encode will take for them.
-func (b *SeriesBuilder) Bytes() int { return b.bytes }
+// Bytes is about the memory that the samples so far take, that Add will take for the labels' text, and that Encode will take for both.
+func (b *SeriesBuilder) Bytes() int { return b.bytes + bytesPerTextByte*b.waiting }
 
 // EndRequest lets go of the memory that labels were given in.
 func (b *SeriesBuilder) EndRequest() {
 	for _, l := range b.labels[:b.Labels()] {
 		l.value, l.spelling = nil, nil
 	}
+	b.waiting, b.long = 0, nil
 }
 
 // Begin starts a series. Nothing is kept of the labels before, unless Add has taken them.
@@ -90,13 +109,54 @@ func (b *SeriesBuilder) Label(name, value, spelling []byte) (err error) {
 	if l.seen == b.begun {
 		return fmt.Errorf("it has the label %q twice", l.name)
 	}
-	if !bytes.Equal(value, l.value) {
-		if !utf8.Valid(value) {
-			return fmt.Errorf("the value of its label %q is not UTF-8", l.name)
-		}
-		l.value, l.spelling, l.code = value, spelling, unnumbered
+	if len(value) >= longValueBytes {
+		err = b.setLong(l, value, spelling)
+	} else if !bytes.Equal(value, l.value) {
+		err = b.set(l, value, spelling, codeOfNew(value))
+	}
+	if err != nil {
+		return err
 	}
 	l.seen, b.latest, b.pending = b.begun, l, append(b.pending, l.number)
+	return nil
+}
+
+// notUTF8 stands in place of such a value's code.
+const notUTF8 = unnumbered - 1
+
+func codeOfNew(value []byte) uint32 {
+	if utf8.Valid(value) {
+		return unnumbered
+	}
+	return notUTF8
+}
+
+func (b *SeriesBuilder) setLong(l *labelBuilder, value, spelling []byte) error {
+	const bytesPerEntry = 64
+	key := longValue{l, &value[0], len(value)}
+	code, isKnown := b.long[key]
+	if !isKnown {
+		code = l.code
+		if !bytes.Equal(value, l.value) {
+			code = codeOfNew(value)
+		}
+		lazymap.Put(&b.long, key, code)
+		b.bytes += bytesPerEntry
+	}
+	return b.set(l, value, spelling, code)
+}
+
+func (b *SeriesBuilder) set(l *labelBuilder, value, spelling []byte, code uint32) error {
+	if code == notUTF8 {
+		return fmt.Errorf("the value of its label %q is not UTF-8", l.name)
+	}
+	if l.code == unnumbered {
+		b.waiting -= len(l.value)
+	}
+	if code == unnumbered {
+		b.waiting += len(value)
+	}
+	l.value, l.spelling, l.code = value, spelling, code
 	return nil
 }
 
@@ -110,7 +170,10 @@ func (b *SeriesBuilder) Add(samples Samples) {
 		if l.code == unnumbered {
 			before := len(l.entries.Data)
 			l.code = l.entries.Intern(l.value)
-			b.bytes += 4 * (len(l.entries.Data) - before)
+			b.bytes, b.waiting = b.bytes+bytesPerTextByte*(len(l.entries.Data)-before), b.waiting-len(l.value)
+			if len(l.value) >= longValueBytes {
+				b.long[longValue{l, &l.value[0], len(l.value)}] = l.code
+			}
 		}
 		if last := len(l.runs) - 1; last >= 0 && l.runs[last].To == series && l.runs[last].Code == l.code {
 			l.runs[last].To++
@@ -171,6 +234,7 @@ func (b *SeriesBuilder) Reset() {
 		*l = labelBuilder{entries: l.entries, runs: l.runs[:0]}
 	}
 	b.names.Reset()
+	b.waiting, b.long = 0, nil
 	b.samples.Truncate(0)
 	b.starts, b.first, b.begun, b.bytes = b.starts[:0], labelBuilder{}, 0, 0
 }

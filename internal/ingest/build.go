@@ -53,18 +53,18 @@ func (n *Node) build(ctx context.Context, batches []*batch) (*writer.Block, erro
 	if first.own != nil {
 		return first.own, nil
 	}
-	done, err := n.processors.Acquire(ctx, first.tenant.ID, first.queueTimeout)
+	slot, err := n.processors.slot(ctx, first.tenant.ID, first.queueTimeout)
 	if err != nil {
 		return nil, err
 	}
-	defer done()
+	defer slot.Release()
 	if areAbandoned(batches) {
 		return nil, errNoProcessor
 	}
 	work := newWorkspace(n.memory, first.held)
 	defer work.Release()
 	if slices.ContainsFunc(batches, isOfSamples) {
-		return n.buildSamples(batches, work)
+		return n.buildSamples(batches, work, slot)
 	}
 
 	events := builders.Get()

@@ -3,6 +3,7 @@ package ingest
 import (
 	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/admit/limit"
@@ -25,7 +26,9 @@ func (n *Node) Ingest(ctx context.Context, t Tenant, r Request) (Receipt, error)
 	} else if !receipt.Duplicate {
 		n.surges.noteSaved(t.ID, receipt.Events, end)
 	}
-	n.metrics.answered(receipt, err, end.Sub(start))
+	if !errors.Is(err, ErrNoSamples) || r.Tally.Rejected+r.Tally.Histograms > 0 { // A request with only metadata is no batch.
+		n.metrics.answered(receipt, err, end.Sub(start))
+	}
 	return receipt, err
 }
 

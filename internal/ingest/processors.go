@@ -12,7 +12,7 @@ import (
 
 var errNoProcessor = apierr.New(apierr.OverLimit, "the node is too busy to parse this tenant's batch: send it again shortly")
 
-// Processors is a scheduler for work on batches. That never yields, so no tenant gets
+// Processors is a scheduler for work on batches. That seldom yields, so no tenant gets
 // more than half of them while others are sending. Its waiters are bounded by their memory.
 type Processors struct{ *sched.Scheduler }
 
@@ -25,9 +25,15 @@ func NewProcessors(count int) Processors {
 
 // Acquire waits for a processor, which release gives back. It returns a apierr.OverLimit after the timeout, or once ctx ends.
 func (p Processors) Acquire(ctx context.Context, tenant shard.TenantID, timeout time.Duration) (release func(), err error) {
+	slot, err := p.slot(ctx, tenant, timeout)
+	return slot.Release, err
+}
+
+// slot is Acquire for work that may yield.
+func (p Processors) slot(ctx context.Context, tenant shard.TenantID, timeout time.Duration) (*sched.Slot, error) {
 	slot, err := p.Scheduler.Acquire(ctx, admit.Tenant(tenant), timeout)
 	if err != nil {
 		return nil, errNoProcessor
 	}
-	return slot.Release, nil
+	return slot, nil
 }

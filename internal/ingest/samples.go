@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/admit/sched"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/lazymap"
 	"github.com/lanternwatch/shardlog/internal/base/pool"
@@ -33,6 +34,9 @@ var seriesBuilders pool.Of[block.SeriesBuilder]
 
 func isOfSamples(b *batch) bool { return b.format.IsSamples() }
 
+// ClusterVersion is the active one, as far as the node knows.
+func (n *Node) ClusterVersion() version.Cluster { return n.datasets.ClusterVersion() }
+
 // saveSamples sends like requests to one partition, so that a series is in few (journal/samples-layout.md). A batch's random
 // key has no other use. After a failure the keys stay random for a while, or a retry could never get past a shard that is down.
 func (n *Node) saveSamples(ctx context.Context, b *batch, text []byte) (Receipt, error) {
@@ -52,7 +56,7 @@ func (n *Node) saveSamples(ctx context.Context, b *batch, text []byte) (Receipt,
 }
 
 // buildSamples is the rest of build for a group that has samples.
-func (n *Node) buildSamples(batches []*batch, work *workspace) (*writer.Block, error) {
+func (n *Node) buildSamples(batches []*batch, work *workspace, slot *sched.Slot) (*writer.Block, error) {
 	if slices.ContainsFunc(batches, func(b *batch) bool { return !isOfSamples(b) }) {
 		return nil, errMixed
 	}
@@ -63,8 +67,15 @@ func (n *Node) buildSamples(batches []*batch, work *workspace) (*writer.Block, e
 			seriesBuilders.Put(series)
 		}
 	}()
+	began := time.Now()
+	pause := func() error { // A body's size says little of the work on its symbols.
+		if time.Since(began) > n.cfg.SaveTimeout || areAbandoned(batches) {
+			return errNoProcessor
+		}
+		return slot.Yield(context.Background())
+	}
 	for _, b := range batches {
-		if err := n.parseSamples(series, b, work); err != nil {
+		if err := n.parseSamples(series, b, work, pause); err != nil {
 			return nil, err
 		}
 	}
@@ -85,9 +96,9 @@ func (n *Node) buildSamples(batches []*batch, work *workspace) (*writer.Block, e
 	return out, nil
 }
 
-func (n *Node) parseSamples(series *block.SeriesBuilder, b *batch, work *workspace) (err error) {
+func (n *Node) parseSamples(series *block.SeriesBuilder, b *batch, work *workspace, pause func() error) (err error) {
 	*b.tally, err = samples.Parse(series, samples.Body{
-		Format: b.format, Data: b.text, MaxValueBytes: int(n.cfg.Limits(b.tenant.ID).Get(quota.ValueBytes)), Reserve: work.unfold,
+		Format: b.format, Data: b.text, MaxValueBytes: int(n.cfg.Limits(b.tenant.ID).Get(quota.ValueBytes)), Reserve: work.unfold, Pause: pause,
 	})
 	switch {
 	case errors.Is(err, samples.ErrMalformed):

@@ -1,9 +1,11 @@
 package otel
 
 import (
+	"bytes"
 	"encoding/base64"
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -238,12 +240,38 @@ func (d *decoder) appendValue(v *datum, level int) {
 
 func (d *decoder) appendObject(pairs []byte, number protowire.Number, level int) {
 	d.checkLevel(level)
+	if d.sortsKeys && d.going() {
+		pairs = d.sorted(pairs, number)
+	}
 	d.appendItems("{}", pairs, number, func(data []byte) {
 		var v datum
 		d.appendString(d.pair(data, &v))
 		d.appendRaw(":")
 		d.appendValue(&v, level+1)
 	})
+}
+
+// sorted returns a repeated field of KeyValues in the order of their keys.
+func (d *decoder) sorted(pairs []byte, number protowire.Number) []byte {
+	const bytesPerPair = 96
+	type keyed struct{ key, data []byte }
+	var all []keyed
+	d.spend(len(pairs))
+	for rest := pairs; len(rest) > 0 && d.Hold(bytesPerPair); {
+		var pair keyed
+		pair.data, rest = d.nextItem(rest, number)
+		pair.key = d.pair(pair.data, new(datum))
+		all = append(all, pair)
+	}
+	if !d.Hold(len(pairs)) {
+		return nil
+	}
+	slices.SortStableFunc(all, func(a, b keyed) int { return bytes.Compare(a.key, b.key) })
+	out := make([]byte, 0, len(pairs))
+	for _, pair := range all {
+		out = protowire.AppendBytes(protowire.AppendTag(out, number, protowire.BytesType), pair.data)
+	}
+	return out
 }
 
 func (d *decoder) appendItems(brackets string, items []byte, number protowire.Number, each func(item []byte)) {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/pool"
@@ -96,6 +97,9 @@ func (t *transcoder) moreMembers(m *message, depth int, seen uint32) {
 		seen |= 1 << f.number
 		switch {
 		case t.Null():
+			if f.kind == protoreflect.DoubleKind && !f.repeated && !f.HasPresence() { // It would pass for zero.
+				t.Fail("%q is null, so %s", f.JSONName(), noValue)
+			}
 		case f.exclusive && chosen:
 			t.Fail("a value has %q and another type too", f.JSONName())
 		case f.repeated:

@@ -26,7 +26,10 @@ type labeler struct {
 	attributes []attribute
 }
 
-type attribute struct{ key, text, label string }
+type attribute struct {
+	key, text, label string
+	kind             protowire.Number
+}
 
 //lint:ignore SA1019 Prometheus's default is set by the deprecated field alone.
 var labelNamer = otlptranslator.LabelNamer{UnderscoreLabelSanitization: true, PreserveMultipleUnderscores: true}
@@ -45,7 +48,7 @@ func (l *labeler) read(pairs []byte, number protowire.Number) []attribute {
 			d.reject(tooManyFields)
 			break
 		}
-		l.attributes = append(l.attributes, attribute{key: viewOf(key), text: l.textOf(&v)})
+		l.attributes = append(l.attributes, attribute{key: viewOf(key), text: l.textOf(&v), kind: v.kind})
 	}
 	return l.attributes
 }
@@ -79,9 +82,9 @@ func (l *labeler) textOf(v *datum) string {
 	return string(d.text)
 }
 
-// labelsOf appends the labels of some attributes, and then sets those that override them.
+// labelsOf appends the labels of some attributes.
 // The values of keys that give one label are joined by semicolons, in the order of the keys.
-func (l *labeler) labelsOf(labels []samples.Label, attributes []attribute, overriding []samples.Label) []samples.Label {
+func (l *labeler) labelsOf(labels []samples.Label, attributes []attribute) []samples.Label {
 	for i, a := range attributes {
 		attributes[i].label = l.nameOf(a.key)
 	}
@@ -100,9 +103,6 @@ func (l *labeler) labelsOf(labels []samples.Label, attributes []attribute, overr
 		if label.Value != "" {
 			labels = append(labels, label)
 		}
-	}
-	for _, label := range overriding {
-		labels = set(labels, label.Name, label.Value)
 	}
 	return labels
 }

@@ -41,12 +41,19 @@ const lookback = 5 * time.Minute
 type Translation struct {
 	// Add takes each sample, and may not keep its labels.
 	Add func(labels []samples.Label, unixMillis int64, v float64)
+	// Reset takes back all that was added.
+	Reset func()
+	// AsVersion4 gives the labels that nodes of that cluster version give, so that a stream is one series through all nodes.
+	AsVersion4 bool
 	// Refusals has a sentence for each kind of data point that was left out. Records counts those points.
 	Refusals []string
 
 	*decoder
 	labeler
 	refused []string
+	owners  owners
+	// scopeHash and metricHash stand for all that the streams being read have in common.
+	scopeHash, metricHash uint64
 	// target has the resource's job and instance, and times those of its points, in milliseconds.
 	target []samples.Label
 	times  []int64
@@ -56,9 +63,20 @@ type Translation struct {
 		at    int64
 		stale bool
 	}
+	// values are those of the point being read, and sample has its labels.
+	values []pointValue
 	sample []samples.Label
 	bytes  int
 }
+
+// pointValue is one sample of a point. That of a bucket or a quantile has a label of its own.
+type pointValue struct {
+	name  string
+	label samples.Label
+	value float64
+}
+
+const nameLabel = block.NameLabel
 
 // FromJSON is FromProtobuf for a request in JSON.
 func (t *Translation) FromJSON(text []byte, to *event.Records) error {
@@ -67,20 +85,37 @@ func (t *Translation) FromJSON(text []byte, to *event.Records) error {
 
 // FromProtobuf is an event.Decoder that makes no events. It uses Records for its notes and its memory.
 func (t *Translation) FromProtobuf(data []byte, to *event.Records) error {
-	t.decoder = &decoder{Records: to}
+	t.owners = owners{bySeries: map[uint64]owner{}, nanos: map[seriesTime]uint64{}}
+	rejected := to.Rejected
+	t.translate(data, to)
+	if t.owners.changed && t.Err() == nil {
+		t.Reset()
+		t.Hold(-2 * t.bytes)
+		t.owners.forgetTimes()
+		to.Rejected, t.Refusals, t.refused, t.bytes = rejected, nil, nil, 0
+		t.translate(data, to)
+	}
+	return t.Err()
+}
+
+func (t *Translation) translate(data []byte, to *event.Records) {
+	t.decoder = &decoder{Records: to, sortsKeys: !t.AsVersion4}
 	t.labeler = labeler{d: t.decoder, names: map[string]string{}}
 	var parts [fieldNumbers]part
 	t.split(metricsData, data, parts[:])
 	byResource := metricsData.byNumber[requestGroups]
 	byScope := byResource.message.byNumber[groupMembers]
 	t.eachGroup(byResource, parts[requestGroups].bytes, func(resource *[fieldNumbers]part, scopes []byte) {
-		info := t.beginResource(resource[resourceAttributes].bytes)
-		t.eachGroup(byScope, scopes, func(_ *[fieldNumbers]part, metrics []byte) {
+		attributes := t.read(resource[resourceAttributes].bytes, resourceAttributes)
+		resourceHash := hashAttributes(0, attributes)
+		info := t.beginResource(attributes)
+		t.eachGroup(byScope, scopes, func(scope *[fieldNumbers]part, metrics []byte) {
+			named := chain(resourceHash, viewOf(scope[scopeName].bytes), viewOf(scope[scopeVersion].bytes))
+			t.scopeHash = hashAttributes(named, t.read(scope[scopeAttributes].bytes, scopeAttributes))
 			t.eachItem(metricType, metrics, groupMembers, t.addMetric)
 		})
 		t.addTargetInfo(info)
 	})
-	return t.Err()
 }
 
 // eachItem visits the messages in a repeated field.
@@ -124,6 +159,7 @@ func (t *Translation) addMetric(_ []byte, metric *[fieldNumbers]part) {
 	t.metric = metric[metricName].bytes
 	t.spend(len(t.metric) + len(metric[metricUnit].bytes))
 	name, fault := t.nameOf(metric, kind, &series)
+	t.metricHash = chain(t.scopeHash+uint64(kind), name, viewOf(t.metric), viewOf(metric[metricUnit].bytes))
 	t.eachItem(metricType.inner(kind).inner(seriesPoints), series[seriesPoints].bytes, seriesPoints, func(data []byte, point *[fieldNumbers]part) {
 		if fault == "" {
 			t.addPoint(name, kind, data, point)
@@ -159,59 +195,121 @@ func (t *Translation) nameOf(metric *[fieldNumbers]part, kind int, series *[fiel
 }
 
 func (t *Translation) addPoint(name string, kind int, data []byte, point *[fieldNumbers]part) {
-	attributes, flags := protowire.Number(pointAttributes), point[pointFlags].number
+	number, flags := protowire.Number(pointAttributes), point[pointFlags].number
 	if kind == metricHistogram {
-		attributes, flags = histogramAttributes, point[histogramFlags].number
+		number, flags = histogramAttributes, point[histogramFlags].number
 	}
-	nanos := repairNanos(point[pointTime].number)
-	t.sample = t.labelsOf(t.sample[:0], t.read(point[attributes].bytes, attributes), t.target)
+	nanos, attributes := repairNanos(point[pointTime].number), t.read(point[number].bytes, number)
+	stream := hashAttributes(t.metricHash, attributes)
+	t.sample = t.withTarget(t.labelsOf(t.sample[:0], attributes))
 	if nanos == 0 || nanos >= endOfTime {
 		t.reject("it has no time, or one past the year 2261")
+	}
+	t.point.at, t.point.stale, t.values = int64(nanos/1e6), flags&noRecordedValue != 0, t.values[:0]
+	switch kind {
+	case metricHistogram:
+		t.readHistogram(name, data, point)
+	case metricSummary:
+		t.readSummary(name, point)
+	default:
+		t.readNumber(name, data, point)
+	}
+	if t.reason == "" {
+		t.claimSeries(stream, nanos)
 	}
 	if t.reason != "" {
 		t.refuse(t.reason)
 		return
 	}
-	t.point.at, t.point.stale = int64(nanos/1e6), flags&noRecordedValue != 0
 	if len(t.times) == 0 || t.times[len(t.times)-1] != t.point.at {
 		t.Hold(32)
 		t.times = append(t.times, t.point.at)
 	}
-	switch kind {
-	case metricHistogram:
-		t.addHistogram(name, data, point)
-	case metricSummary:
-		t.addSummary(name, point)
-	default:
-		// Only one of the two is set.
-		if n := point[numberInt].number; n != 0 {
-			t.add(name, float64(int64(n)))
-		} else {
-			t.add(name, math.Float64frombits(point[numberDouble].number))
-		}
+	for i := 0; i < len(t.values) && t.Err() == nil; i++ {
+		v := &t.values[i]
+		t.sample = set(t.sample, v.label.Name, v.label.Value)
+		t.add(v.name, v.value)
 	}
 }
 
-func (t *Translation) addHistogram(name string, data []byte, point *[fieldNumbers]part) {
-	if point[pointSum].number != 0 || hasField(data, pointSum) {
-		t.add(name+"_sum", math.Float64frombits(point[pointSum].number))
+// withTarget sets the resource's job and instance. A point's own are renamed, as Prometheus does with those that it scrapes.
+func (t *Translation) withTarget(labels []samples.Label) []samples.Label {
+	find := func(name string) int {
+		return slices.IndexFunc(labels, func(l samples.Label) bool { return l.Name == name })
 	}
-	t.add(name+"_count", float64(point[pointCount].number))
+	for _, target := range t.target {
+		if own := find(target.Name); own >= 0 && labels[own].Value != target.Value && !t.AsVersion4 {
+			name := target.Name
+			for find(name) >= 0 {
+				name = "exported_" + name
+			}
+			labels[own].Name = name
+		}
+		labels = set(labels, target.Name, target.Value)
+	}
+	return labels
+}
+
+// claimSeries rejects the point if another stream has any of its series.
+func (t *Translation) claimSeries(stream, nanos uint64) {
+	const bytesPerClaim = 80
+	var others, series uint64
+	for i := 0; i < len(t.values) && t.Hold(bytesPerClaim); i++ {
+		v := &t.values[i]
+		if i == 0 || v.label.Name != t.values[i-1].label.Name {
+			others = hashLabels(t.sample, v.label.Name)
+		}
+		t.spend(len(v.name))
+		series = others + chain(0, nameLabel, v.name)
+		if v.label.Name != "" {
+			series += chain(0, v.label.Name, v.label.Value)
+		}
+		if !t.owners.claim(series, stream) {
+			t.reject(sharedSeries)
+		}
+	}
+	if t.reason == "" && t.owners.sharesMillisecond(series, nanos) {
+		t.refuse(sharedTime)
+	}
+}
+
+func (t *Translation) readNumber(name string, data []byte, point *[fieldNumbers]part) {
+	v := math.Float64frombits(point[numberDouble].number)
+	if n := point[numberInt].number; n != 0 { // Only one of the two is set.
+		v = float64(int64(n))
+	}
+	if v == 0 && !t.point.stale && !hasField(data, numberDouble) && !hasField(data, numberInt) {
+		t.reject(noValue)
+	}
+	t.note(name, v)
+}
+
+const noValue = `it has no value (in JSON, write NaN and the infinities as "NaN", "Infinity" and "-Infinity")`
+
+func (t *Translation) readHistogram(name string, data []byte, point *[fieldNumbers]part) {
+	if point[pointSum].number != 0 || hasField(data, pointSum) {
+		t.note(name+"_sum", math.Float64frombits(point[pointSum].number))
+	}
+	count := point[pointCount].number
+	t.note(name+"_count", float64(count))
 	counts, bounds := t.fixed64s(point[histogramCounts].bytes, histogramCounts), t.fixed64s(point[histogramBounds].bytes, histogramBounds)
+	if count == 0 && !t.point.stale && slices.ContainsFunc(counts, func(n uint64) bool { return n > 0 }) {
+		t.reject("it has no count, though its buckets are not empty")
+	}
 	bucket, total := name+"_bucket", uint64(0)
 	for i := 0; i < min(len(counts), len(bounds)) && t.Err() == nil; i++ {
 		total += counts[i]
-		t.addAt(bucket, "le", math.Float64frombits(bounds[i]), float64(total))
+		t.noteAt(bucket, "le", math.Float64frombits(bounds[i]), float64(total))
 	}
-	t.addAt(bucket, "le", math.Inf(1), float64(point[pointCount].number))
+	t.noteAt(bucket, "le", math.Inf(1), float64(count))
 }
 
-func (t *Translation) addSummary(name string, point *[fieldNumbers]part) {
-	t.add(name+"_sum", math.Float64frombits(point[pointSum].number))
-	t.add(name+"_count", float64(point[pointCount].number))
+func (t *Translation) readSummary(name string, point *[fieldNumbers]part) {
+	t.note(name+"_sum", math.Float64frombits(point[pointSum].number))
+	t.note(name+"_count", float64(point[pointCount].number))
 	quantile := metricType.inner(metricSummary).inner(seriesPoints).inner(summaryQuantiles)
 	t.eachItem(quantile, point[summaryQuantiles].bytes, summaryQuantiles, func(_ []byte, q *[fieldNumbers]part) {
-		t.addAt(name, "quantile", math.Float64frombits(q[quantileRank].number), math.Float64frombits(q[quantileValue].number))
+		t.noteAt(name, "quantile", math.Float64frombits(q[quantileRank].number), math.Float64frombits(q[quantileValue].number))
 	})
 }
 
@@ -252,16 +350,23 @@ func (t *Translation) fixed64s(items []byte, number protowire.Number) (all []uin
 	return all
 }
 
-// addAt adds a sample for one of a point's buckets or quantiles.
-func (t *Translation) addAt(name, label string, at, v float64) {
-	t.sample = set(t.sample, label, strconv.FormatFloat(at, 'f', -1, 64))
-	t.add(name, v)
+func (t *Translation) note(name string, v float64) {
+	t.values = append(t.values, pointValue{name: name, value: v})
+}
+
+// noteAt is note for one of a point's buckets or quantiles.
+func (t *Translation) noteAt(name, label string, at, v float64) {
+	const bytesPerValue = 128
+	text := strconv.FormatFloat(at, 'f', -1, 64)
+	if t.Hold(bytesPerValue + len(text)) {
+		t.values = append(t.values, pointValue{name, samples.Label{Name: label, Value: text}, v})
+	}
 }
 
 // add adds a sample with the point's labels and time.
 func (t *Translation) add(name string, v float64) {
 	const bytesPerSample, bytesPerLabel = 24, 8
-	t.sample = set(t.sample, "__name__", name)
+	t.sample = set(t.sample, nameLabel, name)
 	size := bytesPerSample
 	for _, l := range t.sample {
 		size += bytesPerLabel + len(l.Name) + len(l.Value)
@@ -279,10 +384,10 @@ func (t *Translation) add(name string, v float64) {
 }
 
 // beginResource returns the labels of a resource's target_info, or nothing if it gets none.
-func (t *Translation) beginResource(pairs []byte) (info []samples.Label) {
+func (t *Translation) beginResource(attributes []attribute) (info []samples.Label) {
 	t.target, t.times = nil, t.times[:0]
 	identity := map[string]string{}
-	others := slices.DeleteFunc(t.read(pairs, resourceAttributes), func(a attribute) bool {
+	others := slices.DeleteFunc(attributes, func(a attribute) bool {
 		identifies := a.key == "service.name" || a.key == "service.namespace" || a.key == "service.instance.id"
 		if identifies {
 			identity[a.key] = a.text
@@ -297,7 +402,10 @@ func (t *Translation) beginResource(pairs []byte) (info []samples.Label) {
 	if len(others) == 0 {
 		return nil
 	}
-	info = t.labelsOf(nil, others, t.target)
+	info = t.labelsOf(nil, others)
+	for _, l := range t.target {
+		info = set(info, l.Name, l.Value)
+	}
 	if t.reason != "" {
 		t.Ignore("a resource has no target_info, because " + t.reason)
 		return nil

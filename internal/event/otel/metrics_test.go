@@ -21,8 +21,11 @@ import (
 const nowMillis = 1800000000000
 
 func requestOf(resource string, metrics ...string) []byte {
-	text := fmt.Sprintf(`{"resourceMetrics":[{"resource":{"attributes":[%s]},"scopeMetrics":[{"scope":{"name":"lib"},"metrics":[%s]}]}]}`,
-		resource, strings.Join(metrics, ","))
+	return withTimes(fmt.Sprintf(`{"resourceMetrics":[{"resource":{"attributes":[%s]},"scopeMetrics":[{"scope":{"name":"lib"},"metrics":[%s]}]}]}`,
+		resource, strings.Join(metrics, ",")))
+}
+
+func withTimes(text string) []byte {
 	return []byte(strings.ReplaceAll(text, "NOW", fmt.Sprintf(`"timeUnixNano":"%d999999"`, nowMillis)))
 }
 
@@ -45,6 +48,7 @@ func translate(data []byte, isJSON bool) (string, error) {
 		}
 		fmt.Fprintf(&out, "\n%s %s @%d", strings.TrimPrefix(strings.Join(pairs, " "), "__name__="), value, (millis-nowMillis)/1000)
 	}}
+	translation.Reset = out.Reset
 	decode := translation.FromProtobuf
 	if isJSON {
 		decode = translation.FromJSON
@@ -85,15 +89,15 @@ target_info host_name=h instance=i1 job=shop/cart 1 @0`,
 	requestOf(text("service.name", "cart"),
 		`{"name":"wait","unit":"s","histogram":{"aggregationTemporality":2,"dataPoints":[
 			{NOW,"count":"6","sum":0,"min":0,"max":9,"bucketCounts":["1","2","3"],"explicitBounds":[0.000001,5],"attributes":[`+text("le", "own")+`]},
-			{NOW,"count":"1"}]}}`,
+			{NOW,"count":"1","attributes":[`+text("a", "b")+`]}]}}`,
 		`{"name":"size","summary":{"dataPoints":[{NOW,"count":"2","sum":5,"quantileValues":[{"value":1},{"quantile":0.99,"value":4}]}]}}`), `
 wait_seconds_sum job=cart le=own 0 @0
 wait_seconds_count job=cart le=own 6 @0
 wait_seconds_bucket job=cart le=0.000001 1 @0
 wait_seconds_bucket job=cart le=5 3 @0
 wait_seconds_bucket job=cart le=+Inf 6 @0
-wait_seconds_count job=cart 1 @0
-wait_seconds_bucket job=cart le=+Inf 1 @0
+wait_seconds_count a=b job=cart 1 @0
+wait_seconds_bucket a=b job=cart le=+Inf 1 @0
 size_sum job=cart 5 @0
 size_count job=cart 2 @0
 size job=cart quantile=0 1 @0
@@ -117,7 +121,7 @@ the metric "e" was rejected because exponential histograms are not supported: us
 the metric "kept" was rejected because it has no time, or one past the year 2261
 the metric "kept" was rejected because an attribute's name has no letters or digits`,
 }, {
-	requestOf(text("service.name", "j")+","+text("a", "b"), `{"name":"g","gauge":{"dataPoints":[{NOW},{"timeUnixNano":"1700000000000000000"}]}}`), `
+	requestOf(text("service.name", "j")+","+text("a", "b"), `{"name":"g","gauge":{"dataPoints":[{NOW,"asInt":0},{"timeUnixNano":"1700000000000000000","asInt":0}]}}`), `
 g job=j 0 @0
 g job=j 0 @-100000000
 target_info a=b job=j 1 @-100000000
@@ -146,7 +150,7 @@ func TestAnUnreadableDataPointCostsNoOther(t *testing.T) {
 func TestBucketsCannotUnfoldWithoutBound(t *testing.T) {
 	ones := strings.Repeat("1,", 5000) + "1"
 	request := requestOf(text("service.name", strings.Repeat("x", 1<<16)),
-		`{"name":"h","histogram":{"aggregationTemporality":2,"dataPoints":[{NOW,"bucketCounts":[`+ones+`],"explicitBounds":[`+ones+`]}]}}`)
+		`{"name":"h","histogram":{"aggregationTemporality":2,"dataPoints":[{NOW,"count":5001,"bucketCounts":[`+ones+`],"explicitBounds":[`+ones+`]}]}}`)
 	translation := &Translation{Add: func([]samples.Label, int64, float64) {}}
 	_, err := event.Lines(event.Body{Decoder: translation.FromJSON, Data: request}, func([]byte) error { return nil })
 	if err != ErrTooLarge {

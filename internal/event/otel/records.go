@@ -23,6 +23,8 @@ type decoder struct {
 	messages, work int
 	// needsIDs is set if a span without ids is taken for another signal's record.
 	needsIDs bool
+	// sortsKeys is set if a map's text must not depend on the order of its keys.
+	sortsKeys bool
 
 	// reserved marks the names that attributes never get, so that a field means one thing in every event.
 	reserved uint32

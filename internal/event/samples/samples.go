@@ -18,12 +18,13 @@ const DefaultDataset = "metrics"
 
 // The tags of the two versions' messages.
 const (
-	tagSeries1  = protobuf.Tag(1<<3 | protowire.BytesType)
-	tagSymbol   = protobuf.Tag(4<<3 | protowire.BytesType)
-	tagSeries2  = protobuf.Tag(5<<3 | protowire.BytesType)
-	tagLabels   = protobuf.Tag(1<<3 | protowire.BytesType)
-	tagLabelRef = protobuf.Tag(1<<3 | protowire.VarintType)
-	tagSample   = protobuf.Tag(2<<3 | protowire.BytesType)
+	tagSeries1   = protobuf.Tag(1<<3 | protowire.BytesType)
+	tagMetadata1 = protobuf.Tag(3<<3 | protowire.BytesType)
+	tagSymbol    = protobuf.Tag(4<<3 | protowire.BytesType)
+	tagSeries2   = protobuf.Tag(5<<3 | protowire.BytesType)
+	tagLabels    = protobuf.Tag(1<<3 | protowire.BytesType)
+	tagLabelRef  = protobuf.Tag(1<<3 | protowire.VarintType)
+	tagSample    = protobuf.Tag(2<<3 | protowire.BytesType)
 	// These two are of version 1. Version 2 has them the other way round.
 	tagExemplar  = protobuf.Tag(3<<3 | protowire.BytesType)
 	tagHistogram = protobuf.Tag(4<<3 | protowire.BytesType)
@@ -41,10 +42,17 @@ const (
 	maxLabels = event.MaxEventFields - 2
 	// reserveStep is the most memory that is used before it is reserved, and partSamples bounds the samples that wait for the builder.
 	reserveStep, partSamples = 256 << 10, 1 << 14
+	// pauseStep is the work between two pauses, in bytes of text that may have been read. Labels and series have costs besides.
+	pauseStep, workPerLabel, workPerSeries = 8 << 20, 64, 256
+	// longestValue is the most that Prometheus's engine can hold in a label.
+	longestValue = 1<<24 - 1
 )
 
 // ErrMalformed refuses a whole request.
 var ErrMalformed = errors.New("the body is not a request of remote write in protobuf")
+
+// ErrOtherVersion is ErrMalformed for a request whose series would all be passed over.
+var ErrOtherVersion = fmt.Errorf("%w of the version that its Content-Type names", ErrMalformed)
 
 var errBadRefs = errors.New("its labels are not pairs of the request's symbols")
 
@@ -57,6 +65,8 @@ type Tally struct {
 	Reason   string
 	// Histograms, Exemplars and StartTimes are not taken.
 	Histograms, Exemplars, StartTimes int
+	// Undated counts the samples whose time is zero, which the protocol can't tell from none.
+	Undated int
 }
 
 // Body is a request, decompressed.
@@ -67,6 +77,8 @@ type Body struct {
 	MaxValueBytes int
 	// Reserve is told as the builder comes to need more memory. Its error ends the parse.
 	Reserve func(bytes int) error
+	// Pause, if it is set, is called after every few milliseconds of work. Its error ends the parse.
+	Pause func() error
 }
 
 type parser struct {
@@ -74,7 +86,10 @@ type parser struct {
 	Tally
 	to       *block.SeriesBuilder
 	reserved int
+	work     int
 	symbols  [][]byte
+	// ended is the error of Pause.
+	ended error
 
 	// These describe the series being read.
 	nameRef    uint64 // waits for its value if hasNameRef is set
@@ -84,7 +99,7 @@ type parser struct {
 }
 
 // Parse adds a request's samples to a builder. A bad series or sample is left out, and counted. After an error,
-// which is ErrMalformed, event.ErrTooLarge or what Reserve returned, the builder may only be reset.
+// which is ErrMalformed, event.ErrTooLarge or what Reserve or Pause returned, the builder may only be reset.
 func Parse(to *block.SeriesBuilder, body Body) (Tally, error) {
 	p := parser{Body: body, to: to, reserved: to.Bytes()}
 	defer to.EndRequest()
@@ -95,8 +110,36 @@ func Parse(to *block.SeriesBuilder, body Body) (Tally, error) {
 			return Tally{}, err
 		}
 	}
-	err := each(body.Data, wanted, p.addSeries)
+	hasSeries := false
+	err := each(body.Data, wanted, func(series []byte) error {
+		hasSeries = true
+		return p.addSeries(series)
+	})
+	if err == nil && !hasSeries {
+		err = checkEmpty(body)
+	}
 	return p.Tally, err
+}
+
+// checkEmpty refuses a request without series, if it has the other version's, or nothing of its own version.
+func checkEmpty(body Body) error {
+	allowed := tagMetadata1
+	if body.Format == event.RemoteWrite2 {
+		allowed = tagSymbol
+	}
+	isKnown := len(body.Data) == 0
+	for rest := body.Data; len(rest) > 0; {
+		var tag protobuf.Tag
+		tag, _, _, rest = protobuf.Next(rest)
+		if tag == tagSeries1 || tag == tagSeries2 {
+			return ErrOtherVersion
+		}
+		isKnown = isKnown || tag == allowed
+	}
+	if !isKnown {
+		return ErrOtherVersion
+	}
+	return nil
 }
 
 // each visits a message's fields that have a tag.
@@ -204,11 +247,21 @@ func (p *parser) readLabel(message, spelling []byte) bool {
 	return true
 }
 
+func (p *parser) spend(work int) {
+	p.work += work
+	if p.work > pauseStep && p.Pause != nil && p.ended == nil {
+		p.work, p.ended = 0, p.Pause()
+	}
+}
+
 func (p *parser) addLabel(name, text, spelling []byte) {
+	p.spend(workPerLabel + len(name) + len(text))
 	switch {
-	case p.fault != nil || p.to.Pending() > maxLabels:
+	case p.fault != nil || p.ended != nil || p.to.Pending() > maxLabels:
 	case len(text) > p.MaxValueBytes:
 		p.fault = fmt.Errorf("the value of its label %.300q is longer than the tenant's limit value_bytes of %d", name, p.MaxValueBytes)
+	case len(text) > longestValue:
+		p.fault = fmt.Errorf("the value of its label %.300q has 16 MiB or more, which PromQL can't read", name)
 	default:
 		p.fault = p.to.Label(name, text, spelling)
 	}
@@ -262,12 +315,18 @@ func (p *parser) readSample(message []byte) bool {
 			p.StartTimes += int(min(number, 1))
 		}
 	}
-	if time <= block.MaxMillis {
+	isInSeconds := time >= event.Year2000/1e9 && time <= block.MaxMillis/1000
+	if time <= block.MaxMillis && !isInSeconds {
+		if time == 0 {
+			p.Undated++
+		}
 		p.samples.Append(int64(time), math.Float64frombits(bits))
 		return true
 	}
 	p.Rejected++
-	if p.Reason == "" {
+	if p.Reason == "" && isInSeconds {
+		p.Reason = fmt.Sprintf("a sample has the time %d, which is in seconds: send milliseconds", time)
+	} else if p.Reason == "" {
 		p.Reason = fmt.Sprintf("a sample has the time %d, which is not from 1970 to 2261 in milliseconds", int64(time))
 	}
 	return true
@@ -276,6 +335,13 @@ func (p *parser) readSample(message []byte) bool {
 // flush hands the samples so far to the builder.
 func (p *parser) flush() error {
 	n, fault := p.samples.Len(), p.fault
+	p.spend(workPerSeries)
+	if p.ended != nil {
+		return p.ended
+	}
+	if err := p.reserve(); err != nil { // for the labels' text, before it is copied
+		return err
+	}
 	if n > 0 && fault == nil {
 		p.to.Add(p.samples)
 	}
@@ -291,6 +357,10 @@ func (p *parser) flush() error {
 	if p.to.Labels() > event.MaxBatchFields {
 		return event.ErrTooLarge
 	}
+	return p.reserve()
+}
+
+func (p *parser) reserve() error {
 	if lacking := p.to.Bytes() - p.reserved; lacking > reserveStep {
 		p.reserved += lacking
 		return p.Reserve(lacking)

@@ -57,7 +57,7 @@ func TestBothVersionsGiveTheSameBlock(t *testing.T) {
 		first, second := inBothVersions(t, samples, []string{"__name__", "a", "b", strings.Repeat("x", 300)}, []string{"__name__", "a", "c", ""})
 		block1, tally1, reserved, err1 := parse(event.RemoteWrite1, first)
 		block2, tally2, _, err2 := parse(event.RemoteWrite2, second)
-		want := Tally{Saved: 2 * samples, Exemplars: 2, Histograms: 4}
+		want := Tally{Saved: 2 * samples, Exemplars: 2, Histograms: 4, Undated: 2}
 		if err := errors.Join(err1, err2); err != nil || tally1 != want || tally2 != want || !bytes.Equal(block1, block2) {
 			t.Fatalf("%d samples: %+v and %+v, %v", samples, tally1, tally2, err)
 		}

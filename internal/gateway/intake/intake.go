@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/event"
 	"github.com/lanternwatch/shardlog/internal/ingest"
 	"github.com/lanternwatch/shardlog/internal/ingest/memory"
@@ -39,6 +40,7 @@ const (
 
 // Ingester saves a batch.
 type Ingester interface {
+	ClusterVersion() version.Cluster
 	Ingest(context.Context, ingest.Tenant, ingest.Request) (ingest.Receipt, error)
 	Confirm(context.Context, ingest.Tenant, ingest.Repeat) ([]writer.Fate, error)
 	Prepay(tenant ingest.Tenant, batches, events int) error

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/event"
 	"github.com/lanternwatch/shardlog/internal/event/samples"
 	"github.com/lanternwatch/shardlog/internal/ingest"
@@ -29,6 +30,9 @@ type SavedSamples struct {
 	Receipt ingest.Receipt
 	Tally   samples.Tally
 }
+
+// ClusterVersion is the active one, as far as the node knows.
+func (in *Intake) ClusterVersion() version.Cluster { return in.to.ClusterVersion() }
 
 // SaveSamples saves a request's good samples as one batch. It needs no key, since a sample that is saved again still counts once.
 func (in *Intake) SaveSamples(ctx context.Context, s Samples) (saved SavedSamples, err error) {

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/event"
 	"github.com/lanternwatch/shardlog/internal/event/otel"
 	"github.com/lanternwatch/shardlog/internal/event/samples"
@@ -18,7 +19,7 @@ func exportMetrics(
 ) (*Outcome, error) {
 	var written samples.Writer
 	var notes event.Notes
-	translation := &otel.Translation{Add: written.Add}
+	translation := &otel.Translation{Add: written.Add, Reset: written.Reset, AsVersion4: in.ClusterVersion() < version.V5}
 	err := in.Convert(r.Context(), tenant, func() error {
 		body, err := held.Decompress(sent, encoding)
 		if err != nil || len(body.Text) == 0 {

@@ -68,6 +68,9 @@ func (s written) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
 	if tally.StartTimes > 0 {
 		h.Add("Shardlog-Warning", fmt.Sprintf("%d start timestamps were not saved, since they are not supported", tally.StartTimes))
 	}
+	if tally.Undated > 0 {
+		h.Add("Shardlog-Warning", fmt.Sprintf("%d samples have no time, or the time 0, and are dated 1 January 1970", tally.Undated))
+	}
 	if tally.Rejected > 0 {
 		leftOut = append(leftOut, fmt.Sprintf("%d bad samples: %s", tally.Rejected, tally.Reason))
 	}
