@@ -49,6 +49,8 @@ func borrow[T any](to *T, from *[]T) {
 type Field struct {
 	spare *spareArrays
 	fieldTexts
+	// arrayRows are among textRows.
+	arrayRows []uint32
 
 	numbers numbers
 	// guess is the scale at which the last float was a decimal.

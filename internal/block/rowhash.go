@@ -6,27 +6,48 @@ import (
 	"github.com/zeebo/xxh3"
 )
 
-// HashRows returns a hash of the names and values in each row from first on, apart from its
-// time. The order of its fields makes no difference, nor does the way in which a number was spelt.
-func (b *Builder) HashRows(first int) []xxh3.Uint128 {
-	sums := make([]xxh3.Uint128, b.Rows()-first)
+// A Speller returns the text that stands for a string's or an array's value, or nil if that is the text itself. time is its row's.
+type Speller func(name, text []byte, isArray bool, time int64) []byte
+
+// HashRows returns two hashes of the names and values in each row from first on, apart from its time. The order of its fields
+// makes no difference, nor does the way in which a number was spelt. asSpelt takes texts as they are, and byValue as spell has them.
+func (b *Builder) HashRows(first int, spell Speller) (asSpelt, byValue []xxh3.Uint128) {
+	asSpelt, byValue = make([]xxh3.Uint128, b.Rows()-first), make([]xxh3.Uint128, b.Rows()-first)
+	add := func(to []xxh3.Uint128, row uint32, hash xxh3.Uint128) {
+		sum := &to[int(row)-first]
+		sum.Hi, sum.Lo = sum.Hi+hash.Hi, sum.Lo+hash.Lo
+	}
 	var scratch [9]byte
 	for id, f := range b.fields[:b.Fields()] {
-		seed := xxh3.Hash(b.names.At(uint32(id)))
-		add := func(rows []uint32, value func(i int) []byte) {
-			for i := len(rows) - 1; i >= 0 && int(rows[i]) >= first; i-- {
-				hash, sum := xxh3.Hash128Seed(value(i), seed), &sums[int(rows[i])-first]
-				sum.Hi, sum.Lo = sum.Hi+hash.Hi, sum.Lo+hash.Lo
+		name, arrays := b.names.At(uint32(id)), f.arrayRows
+		seed := xxh3.Hash(name)
+		for i := len(f.textRows) - 1; i >= 0 && int(f.textRows[i]) >= first; i-- {
+			row, text := f.textRows[i], f.text(i)
+			isArray := len(arrays) > 0 && arrays[len(arrays)-1] == row
+			if isArray {
+				arrays = arrays[:len(arrays)-1]
 			}
-			seed = xxh3.HashSeed(nil, seed) // each type has its own
+			hash := xxh3.Hash128Seed(text, seed)
+			add(asSpelt, row, hash)
+			if other := spell(name, text, isArray, b.times[row]); other != nil {
+				hash = xxh3.Hash128Seed(other, seed)
+			}
+			add(byValue, row, hash)
 		}
-		add(f.textRows, f.text)
 		for _, n := range [...]*numbers{&f.numbers, &f.bools} {
-			add(n.rows, func(i int) []byte { return n.appendCanonical(scratch[:0], i) })
+			seed = xxh3.HashSeed(nil, seed) // each type has its own
+			for i := len(n.rows) - 1; i >= 0 && int(n.rows[i]) >= first; i-- {
+				hash := xxh3.Hash128Seed(n.appendCanonical(scratch[:0], i), seed)
+				add(asSpelt, n.rows[i], hash)
+				add(byValue, n.rows[i], hash)
+			}
 		}
 	}
-	return sums
+	return asSpelt, byValue
 }
+
+// NoteArray says that a row's text is a JSON array, and no string. Only HashRows tells them apart.
+func (f *Field) NoteArray(row uint32) { f.arrayRows = append(f.arrayRows, row) }
 
 // TextRows returns the rows in which a field has a string, ascending. They are read-only.
 func (b *Builder) TextRows(name string) []uint32 {

@@ -57,10 +57,10 @@ func (c *Client) hasChangedMeaning(ctx context.Context, id shard.DatasetID, shar
 	return slices.ContainsFunc(condition.TypeTested, known.mayBeObject) || condition.PicksByContent && slices.ContainsFunc(condition.Named, mayBeString), nil
 }
 
-// NoteFinalized tells every shard that cluster version 4 is active, so that it knows the dialect of the deletes that follow.
+// NoteFinalized tells every shard which cluster version is active, so that it knows the dialect of the deletes that follow, and voids stale writers.
 func (c *Client) NoteFinalized(ctx context.Context) error {
 	return writer.ForEach(make([]struct{}, c.Layout.Shards), func(s int, _ struct{}) error {
-		return c.Step(ctx, logtypes.Shard(s), &shard.NoteFinalized{})
+		return c.Step(ctx, logtypes.Shard(s), &shard.NoteFinalized{Version: c.ClusterVersion()})
 	})
 }
 

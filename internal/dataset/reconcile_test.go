@@ -252,7 +252,7 @@ func TestABackupKeepsTheRefusalOfSalvagedKeys(t *testing.T) {
 	start, home := rollback.Restore(machines, shard.Restoration{Epoch: 1, KeyWindow: time.Hour, KeepsLineage: true}), c.Layout.Home(id)
 	resent := &shard.Data{
 		Dataset: id, Batches: []shard.Batch{{Key: shard.KeyOf("10"), Keyed: true}},
-		Block: shard.Upload{Blob: must(c.NewBlob(ctx, home, 0)), Rows: 1}, KeyWindow: time.Hour,
+		Block: shard.Upload{Blob: must(c.NewBlob(ctx, home, 0)), Rows: 1}, KeyWindow: time.Hour, Version: c.ClusterVersion(),
 	}
 	verdict := must(shard.DecodeVerdict(must(machines[home].Apply(start+1, logtypes.TimeOf(time.Now()), shard.Encode(resent)))))
 	if verdict.Outcome != shard.KeyConflict {

@@ -321,6 +321,7 @@ func (p *parser) array(i int, f *block.Field, depth int) int {
 	end := p.skipValue(i, depth)
 	if end >= 0 {
 		f.AddText(p.row, p.data[i:end])
+		f.NoteArray(p.row)
 	}
 	return end
 }

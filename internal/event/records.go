@@ -361,10 +361,13 @@ func (r *Records) Bool(n *Name, v bool) {
 
 // List adds an array, as valid JSON that is not nested too deeply.
 func (r *Records) List(n *Name, text []byte) {
-	if r.emit == nil {
-		r.Text(n, text)
-	} else {
+	if r.emit != nil {
 		r.JSON(n, text)
+		return
+	}
+	r.Text(n, text)
+	if r.err == nil {
+		r.p.keys[n.key].field.NoteArray(r.p.row)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/event"
 	"github.com/lanternwatch/shardlog/internal/event/samples"
@@ -109,17 +110,20 @@ type routing struct {
 
 // eventIDs is for a shipper's batch, whose events may have come in others: see identity.go and marks.go.
 type eventIDs struct {
-	// selection, keyIsHash, slicing and identity are as in Request.
-	selection uint64
-	keyIsHash bool
-	slicing   *writer.Slicing
-	identity  EventIdentity
-	claims    writer.Claims
+	// selection, leftOutTime, keyIsHash, slicing and identity are as in Request.
+	selection   uint64
+	leftOutTime int64
+	keyIsHash   bool
+	slicing     *writer.Slicing
+	identity    EventIdentity
+	// version is the cluster version by which its events get their ids. It stays the same while the batch is saved.
+	version version.Cluster
+	claims  writer.Claims
 	// leftOut counts the rows that its latest block does without, as repeats. leftOutRows is as in Receipt.
 	leftOut     int
 	leftOutRows []byte
 	// rowIDs, unless it is nil, gets each row's id or zero. No row is then left out, since the block is only looked at.
-	rowIDs []shard.EventID
+	rowIDs, rowAliases []shard.EventID
 	// lost, unless it is nil, has the only events to save: their request has a receipt, but left them to a block that is gone.
 	lost map[shard.EventID]bool
 }
@@ -136,8 +140,8 @@ func newBatch(ctx context.Context, t Tenant, id shard.DatasetID, r *Request, hel
 		tenant: t, dataset: id, epoch: writer.NamedEpoch(ctx),
 		body:        body{format: r.Format, encoding: r.Encoding, held: held, sent: buffer{held: held}, text: r.Text, tally: r.Tally},
 		charges:     charges{prepaid: r.Prepaid, hasRoom: r.HasRoom},
-		routing:     routing{homeOnly: r.HomeOnly, forwarded: r.lost != nil || r.HasRoom || r.SliceKeys != nil},
-		eventIDs:    eventIDs{selection: r.Selection, lost: r.lost},
+		routing:     routing{homeOnly: r.HomeOnly, forwarded: r.lost != nil || r.Identity.originals != nil || r.LeftOutTime != 0 || r.HasRoom || r.SliceKeys != nil},
+		eventIDs:    eventIDs{selection: r.Selection, leftOutTime: r.LeftOutTime, lost: r.lost},
 		replacement: replacement{r.Replaces, r.Origin},
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 
 	"github.com/lanternwatch/shardlog/internal/base/lazymap"
+	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/event"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/writer"
@@ -16,6 +17,8 @@ type Repeat struct {
 	Dataset string
 	// Keys are those that their batch may have. The first that is known is taken. There are none if it was not saved.
 	Keys []string
+	// PartKeys, if set, returns further keys that they may have been saved under, should none of those have a receipt.
+	PartKeys func() []string
 	// These are as in Request.
 	Format          event.Format
 	Text            []byte
@@ -30,7 +33,8 @@ func (n *Node) Confirm(ctx context.Context, t Tenant, r Repeat) ([]writer.Fate, 
 	if err != nil {
 		return nil, err
 	}
-	events, fates, err := n.fates(ctx, t, id, r)
+	active := n.datasets.ClusterVersion()
+	events, fates, err := n.fates(ctx, t, id, r, active)
 	if err != nil {
 		return nil, classify(err)
 	}
@@ -44,13 +48,13 @@ func (n *Node) Confirm(ctx context.Context, t Tenant, r Repeat) ([]writer.Fate, 
 	if lost != nil { // Their claims make them count once, so any unused key will do.
 		_, err = n.Ingest(ctx, t, Request{
 			Dataset: r.Dataset, Key: rand.Text(), Format: r.Format, Body: bytes.NewBuffer(r.Text), Text: r.Text, Length: int64(len(r.Text)),
-			Prepaid: true, ConversionBytes: r.ConversionBytes, KeyIsHash: true, Identity: r.Identity, lost: lost,
+			Prepaid: true, ConversionBytes: r.ConversionBytes, KeyIsHash: true, Identity: r.Identity, lost: lost, version: active,
 		})
 	}
 	return fates, err
 }
 
-func (n *Node) fates(ctx context.Context, t Tenant, id shard.DatasetID, r Repeat) (_ []shard.EventID, fates []writer.Fate, err error) {
+func (n *Node) fates(ctx context.Context, t Tenant, id shard.DatasetID, r Repeat, active version.Cluster) (_ []shard.EventID, fates []writer.Fate, err error) {
 	asking, cancel := context.WithTimeout(ctx, n.cfg.SaveTimeout)
 	defer cancel()
 	var own *writer.Holder
@@ -69,14 +73,18 @@ func (n *Node) fates(ctx context.Context, t Tenant, id shard.DatasetID, r Repeat
 	defer held.Release()
 	held.Beside(r.ConversionBytes)
 	repeat, _, err := n.buildRepeat(ctx, &batch{
-		tenant: t, dataset: id, eventIDs: eventIDs{identity: r.Identity}, waiting: waiting{queueTimeout: n.overload.queueTimeout(t.ID)},
+		tenant: t, dataset: id, eventIDs: eventIDs{identity: r.Identity, version: active}, waiting: waiting{queueTimeout: n.overload.queueTimeout(t.ID)},
 		body: body{format: r.Format, text: r.Text, arrival: n.cfg.Now().UnixNano(), held: held, sent: buffer{held: held}},
 	})
 	if err != nil {
 		return nil, nil, err
 	}
 	repeat.WasSaved, repeat.Own = len(r.Keys) > 0, own
-	for _, key := range r.Keys {
+	keys := r.Keys
+	if own == nil && r.PartKeys != nil {
+		keys = append(r.PartKeys(), keys...)
+	}
+	for _, key := range keys {
 		repeat.Marks = append(repeat.Marks, markOfKey(shard.KeyOf(key)))
 	}
 	ctx, cancel = context.WithTimeout(ctx, n.saveTimeout(repeat.Block))

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/idempotency"
 	"github.com/lanternwatch/shardlog/internal/shard"
@@ -68,7 +69,7 @@ func (n *Node) answerIfRepeat(ctx context.Context, b *batch, refusal error) (Rec
 		return Receipt{}, err
 	}
 	if !known {
-		return n.answerIfAllRepeats(ctx, b, refusal)
+		return n.answerIfForgotten(ctx, b, refusal)
 	}
 	isSame := func() bool {
 		return first.IsOf(b.Content, b.Tail) || b.earlier != nil && b.earlier.Matches(first.Content, first.Tail)
@@ -82,6 +83,41 @@ func (n *Node) answerIfRepeat(ctx context.Context, b *batch, refusal error) (Rec
 		}
 	}
 	return b.answerBy(first, isSame())
+}
+
+// answerIfForgotten is answerIfRepeat for a key without a receipt. With that, no final refusal
+// leaves before all that could show a repeat has been asked: the key's age, the batch's mark and its events' ids.
+func (n *Node) answerIfForgotten(ctx context.Context, b *batch, refusal error) (Receipt, error) {
+	if !apierr.Is(refusal, apierr.QuotaExceeded) && !apierr.Is(refusal, apierr.EpochRequired) {
+		return Receipt{}, refusal
+	}
+	if b.KeyTime != 0 && b.KeyTime < n.datasets.LogTime().Add(-n.cfg.KeyWindow) {
+		return answerConflict(shard.Conflict{Clash: shard.Expired}, b)
+	}
+	if b.Mark.Timed && !b.fromPeer { // whose own node asks
+		if found, err := n.findByMark(ctx, b); err != nil {
+			return Receipt{}, err
+		} else if found.Position != 0 {
+			return b.answerBy(found, true)
+		}
+	}
+	return n.answerIfAllRepeats(ctx, b, refusal)
+}
+
+func (n *Node) findByMark(ctx context.Context, b *batch) (shard.Receipt, error) {
+	if may, err := n.datasets.MayHaveForgotten(ctx, b.dataset, b.Key, b.Mark.Time); !may {
+		return shard.Receipt{}, err
+	}
+	b.isRepeat = true // It may have no block because a value is too long, and is not saved now in any case.
+	own, err := n.build(ctx, []*batch{b})
+	if err != nil {
+		return shard.Receipt{}, err
+	}
+	traces, err := writer.TracesOf(own)
+	if err != nil {
+		return shard.Receipt{}, err
+	}
+	return n.datasets.FindTraces(ctx, b.dataset, b.Key, b.mark(), traces)
 }
 
 // answerLate saves nothing. Other content is no proof of a mistake, since the key may have been forgotten and used again meanwhile.

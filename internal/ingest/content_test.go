@@ -107,7 +107,7 @@ func (c *cluster) plantReceipt(n *Node, hash uint64, tail shard.Tail) logtypes.P
 	c.must(err)
 	first, err := n.datasets.Append(c.Context(), to, &shard.Data{
 		Dataset: id, Batches: []shard.Batch{{Key: shard.KeyOf("k"), Keyed: true, Content: hash, Tail: tail}},
-		Block: shard.Upload{Blob: shard.BlobID{Era: shard.EraOf(logtypes.TimeOf(time.Now()))}, Rows: 1}, KeyWindow: time.Hour,
+		Block: shard.Upload{Blob: shard.BlobID{Era: shard.EraOf(logtypes.TimeOf(time.Now()))}, Rows: 1}, KeyWindow: time.Hour, Version: n.datasets.ClusterVersion(),
 	})
 	c.must(err)
 	return first.Position

@@ -270,7 +270,11 @@ func (n *Node) serveForward(ctx context.Context, r *wire.Reader, identity *Event
 	if n.cfg.Cordoned != nil && n.cfg.Cordoned() {
 		return rpc.Reply{}, rpc.Errorf(codeCordoned, "the gatherer is cordoned")
 	}
+	if n.cfg.Loaded != nil && n.cfg.Loaded() != nil { // Other requests wait for that to have their tokens checked.
+		return rpc.Reply{}, rpc.Errorf(codeDeclined, "the gatherer is starting")
+	}
 	b := readHead(r)
+	b.version = n.datasets.ClusterVersion()
 	if identity != nil {
 		b.keyIsHash, b.identity = true, *identity
 	}

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/sha256"
@@ -8,10 +9,15 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/base/wire"
 	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/event"
 	"github.com/lanternwatch/shardlog/internal/idempotency"
+	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/writer"
 )
@@ -21,14 +27,36 @@ import (
 type EventIdentity struct {
 	// Field, if set, gives one to each event that has a string there.
 	Field string
-	// IDs otherwise has one for each event, in order: see AppendID.
+	// IDs otherwise has one for each event, in order and as JSON: see AppendID.
 	IDs []byte
 	// Scope is part of each id. It stands for the sender's Idempotency-Key, which may be the same in all of its requests.
 	Scope shard.Key
+	// originals, unless it is nil, has what was sent in place of each event: see AppendOriginal.
+	originals []original
 }
 
 // AppendID adds the next event's, which is empty if it has none.
 func (i *EventIdentity) AppendID(id []byte) { i.IDs = wire.AppendBytes(i.IDs, id) }
+
+// An original is an event's own time, or noTime, and a hash of its values.
+type original struct {
+	time   int64
+	values xxh3.Uint128
+}
+
+const noTime = -1
+
+// AppendOriginal is for a batch of events that the cluster has made to stand in for documents. The next one is
+// identified as its document is, so that it counts once however it is made, and also if the document is later saved whole.
+func (i *EventIdentity) AppendOriginal(document []byte, scratch *block.Builder) {
+	defer scratch.Reset()
+	if event.Parse(scratch, event.Body{Format: event.NDJSON, Data: document, Arrival: noTime}) != nil {
+		i.originals = append(i.originals, original{noTime, xxh3.Hash128(event.Respelt(document))})
+		return
+	}
+	_, values := event.HashRows(scratch, 0)
+	i.originals = append(i.originals, original{scratch.Time(0), values[0]})
+}
 
 func (i *EventIdentity) isZero() bool { return i.Field == "" && len(i.IDs) == 0 }
 
@@ -40,18 +68,33 @@ var errLostEvents = apierr.New(apierr.Unavailable, "some of this request's event
 // errSharedEvents breaks up a group in which an event comes twice.
 var errSharedEvents = errors.New("an event is twice in a shared block")
 
-// eachEventID calls visit for those of a batch's events that have an id. They are the builder's last rows.
+// identifyRows returns the id and the alias of each of a batch's events, which are the builder's last rows. Both are zero for one without
+// an id. From cluster version 5 the id goes by the values that were sent, and the alias by their spelling. Before it they change places.
 // To change what is hashed would count an event twice if it came before and after the upgrade.
-func (b *batch) eachEventID(events *block.Builder, visit func(row int, id shard.EventID)) {
-	first, ids := events.Rows()-b.rows, wire.NewReader(b.identity.IDs)
-	withField := events.TextRows(b.identity.Field)
+func (b *batch) identifyRows(events *block.Builder) (ids, aliases []shard.EventID) {
+	ids, aliases = make([]shard.EventID, b.rows), make([]shard.EventID, b.rows)
+	if b.identity.isZero() {
+		return ids, aliases
+	}
 	var text []byte
-	for i, values := range events.HashRows(first) {
-		text = text[:0]
+	hash := func(given []byte, o original) shard.EventID {
+		text = append(text[:0], given...)
+		for _, n := range [...]uint64{uint64(o.time), o.values.Hi, o.values.Lo} {
+			text = binary.LittleEndian.AppendUint64(text, n)
+		}
+		text = append(text, b.identity.Scope[:]...)
+		sum := sha256.Sum256(text)
+		return shard.EventID(sum[:])
+	}
+	first, givenIDs := events.Rows()-b.rows, wire.NewReader(b.identity.IDs)
+	withField := events.TextRows(b.identity.Field)
+	asSpelt, byValue := event.HashRows(events, first)
+	for i := range ids {
+		var given []byte
 		hasID := false
 		if b.identity.Field == "" {
-			text = append(text, ids.Bytes()...)
-			hasID = len(text) > 0
+			given = givenIDs.Bytes()
+			hasID = len(given) > 0
 		} else {
 			_, hasID = slices.BinarySearch(withField, uint32(first+i))
 		}
@@ -60,15 +103,33 @@ func (b *batch) eachEventID(events *block.Builder, visit func(row int, id shard.
 		}
 		time := events.Time(first + i)
 		if time == b.arrival { // it gave none
-			time = -1
+			time = noTime
 		}
-		for _, n := range [...]uint64{uint64(time), values.Hi, values.Lo} {
-			text = binary.LittleEndian.AppendUint64(text, n)
+		spelt, sent, sentID := original{time, asSpelt[i]}, original{time, byValue[i]}, respeltID(given)
+		if b.identity.originals != nil {
+			sent = b.identity.originals[i]
 		}
-		text = append(text, b.identity.Scope[:]...)
-		sum := sha256.Sum256(text)
-		visit(first+i, shard.EventID(sum[:]))
+		ids[i] = hash(given, spelt)
+		if sent != spelt || !bytes.Equal(sentID, given) {
+			aliases[i] = hash(sentID, sent)
+			if b.version >= version.V5 {
+				ids[i], aliases[i] = aliases[i], ids[i]
+			}
+		}
 	}
+	return ids, aliases
+}
+
+// respeltID takes a number for the string of its digits, as Elasticsearch does.
+func respeltID(id []byte) []byte {
+	if len(id) == 0 || id[0] == '"' && bytes.IndexByte(id, '\\') < 0 {
+		return id
+	}
+	id = event.Respelt(id)
+	if id[0] != '"' {
+		id = slices.Concat([]byte(`"`), id, []byte(`"`))
+	}
+	return id
 }
 
 // resolveClaims is for a batch of which others have claimed or saved some events. Unless that ends in a receipt, it must be built and saved again.
@@ -84,8 +145,7 @@ func (n *Node) resolveClaims(ctx context.Context, b *batch) (Receipt, error) {
 		return Receipt{}, err
 	}
 	if b.isAllRepeats() {
-		// Without a time or a mark, an event's window may end before that of this batch.
-		return n.answerAllRepeats(ctx, b, b.claims.HasTimeless() || !n.datasets.WritesMarks())
+		return n.answerAllRepeats(ctx, b)
 	}
 	if len(b.claims.Saved) > 0 && !n.datasets.WritesMarks() {
 		err = n.datasets.NoteLeftOut(ctx, b.dataset, b.Key)
@@ -108,12 +168,12 @@ func (n *Node) findSavedEvents(ctx context.Context, b *batch) error {
 func (n *Node) buildRepeat(ctx context.Context, b *batch) (_ writer.Repeat, release func(), err error) {
 	whole := &batch{
 		tenant: b.tenant, dataset: b.dataset, body: b.body, waiting: waiting{queueTimeout: b.queueTimeout},
-		charges: charges{charged: true, isRepeat: true}, eventIDs: eventIDs{identity: b.identity, rowIDs: []shard.EventID{}},
+		charges: charges{charged: true, isRepeat: true}, eventIDs: eventIDs{identity: b.identity, version: b.version, rowIDs: []shard.EventID{}},
 	}
 	events, err := n.build(ctx, []*batch{whole})
-	return writer.Repeat{Block: events, Events: whole.rowIDs}, func() {
+	return writer.Repeat{Block: events, Events: whole.rowIDs, Aliases: whole.rowAliases}, func() {
 		whole.dropBlock()
-		b.held.Adjust(-len(whole.rowIDs) * len(shard.EventID{}))
+		b.held.Adjust(-len(whole.rowIDs) * idBytes)
 	}, err
 }
 
@@ -142,18 +202,23 @@ func (n *Node) answerIfAllRepeats(ctx context.Context, b *batch, refusal error) 
 	if err := n.findSavedEvents(ctx, b); err != nil || !b.isAllRepeats() {
 		return Receipt{}, cmp.Or(err, refusal)
 	}
-	return n.answerAllRepeats(ctx, b, false) // The quota may be that of keys.
+	if quota.RememberedKeys.Refused(refusal) { // Its receipt passes that quota, so only so many may.
+		if err := n.datasets.AdmitVoids(b.tenant.ID, 1); err != nil {
+			return Receipt{}, err
+		}
+	}
+	return n.answerAllRepeats(ctx, b)
 }
 
-// answerAllRepeats is for a batch with nothing left to save. Its key gets a receipt if it needs one, or
-// if the batch is a selection of its request's events. That tells later tries what this one was told.
-func (n *Node) answerAllRepeats(ctx context.Context, b *batch, needsReceipt bool) (Receipt, error) {
+// answerAllRepeats is for a batch with nothing left to save. Its key gets a receipt all the same, which
+// tells later tries what this one was told, and tells them from a reload after a drop.
+func (n *Node) answerAllRepeats(ctx context.Context, b *batch) (Receipt, error) {
 	selection := cmp.Or(b.selection, wholeSelection)
-	if selection == wholeSelection && !needsReceipt {
+	err := n.datasets.NoteLeftOut(ctx, b.dataset, b.Key)
+	if err == writer.ErrKeyless && selection == wholeSelection && !b.claims.HasTimeless() { // Marks answer its retry too.
 		n.metrics.repeatedEvents.Add(float64(b.rows))
 		return b.answerBy(b.claims.Receipt, true)
-	}
-	if err := n.datasets.NoteLeftOut(ctx, b.dataset, b.Key); err != nil {
+	} else if err != nil {
 		return Receipt{}, err
 	}
 	b.claims.Saved = nil

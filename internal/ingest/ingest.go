@@ -45,6 +45,7 @@ func (n *Node) ingest(ctx context.Context, t Tenant, r *Request) (Receipt, error
 	defer held.Release()
 	held.Beside(r.ConversionBytes)
 	b := newBatch(ctx, t, id, r, held)
+	b.version = cmp.Or(r.version, n.datasets.ClusterVersion())
 	defer b.sent.free()
 	err = n.receive(ctx, b, r)
 	if err == clock.ErrLate && r.Key != "" && r.Offsets == nil && !r.Replaces && r.lost == nil {

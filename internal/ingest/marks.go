@@ -1,9 +1,11 @@
 package ingest
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 
+	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/writer"
@@ -12,6 +14,9 @@ import (
 // This file is the stage between parsing a batch and encoding its block. It leaves out the events that are saved already,
 // lists those that must be claimed, and gives each row its mark: the event's id if it has one, and otherwise the batch's mark.
 // A batch without a key, or with a UUIDv7 or a source, passes through it untouched. Those can never count twice without marks.
+
+// idBytes is what an event's id and its alias take.
+const idBytes = 2 * len(shard.EventID{})
 
 // needsMarks reports whether only a key that the cluster will forget tells the batch from its repeat.
 func (b *batch) needsMarks() bool { return b.Keyed && b.KeyTime == 0 && !b.replaces }
@@ -52,33 +57,29 @@ type marker struct {
 // note follows the parsing of each batch, whose events are the builder's last rows.
 func (m *marker) note(b *batch, events *block.Builder) {
 	b.Mark = shard.BatchMark{}
-	first := events.Rows() - b.rows
-	var ids []shard.EventID // by row of the batch
+	var ids, aliases []shard.EventID // by row of the batch
 	if !b.identity.isZero() || b.rowIDs != nil {
-		ids = make([]shard.EventID, b.rows)
-	}
-	if !b.identity.isZero() {
-		b.eachEventID(events, func(row int, id shard.EventID) { ids[row-first] = id })
+		ids, aliases = b.identifyRows(events)
 	}
 	if b.rowIDs != nil {
-		b.held.Adjust(b.rows * len(shard.EventID{}))
-		b.rowIDs = ids
+		b.held.Adjust(b.rows * idBytes)
+		b.rowIDs, b.rowAliases = ids, aliases
 		return
 	}
 	if ids != nil {
-		m.leaveOutRepeats(b, events, ids)
+		m.leaveOutRepeats(b, events, ids, aliases)
 	}
 	if m.writesMarks && b.needsMarks() {
 		m.addMarks(b, events, ids)
 	}
 }
 
-func (m *marker) leaveOutRepeats(b *batch, events *block.Builder, ids []shard.EventID) {
+func (m *marker) leaveOutRepeats(b *batch, events *block.Builder, ids, aliases []shard.EventID) {
 	if m.seen == nil {
 		m.seen = make(map[shard.EventID]bool, b.rows)
 	}
 	if b.claims.Events == nil {
-		b.held.Adjust(b.rows * len(shard.EventID{}))
+		b.held.Adjust(b.rows * idBytes)
 	}
 	b.claims.Reset(b.rows)
 	b.leftOut, b.leftOutRows = 0, nil
@@ -92,7 +93,7 @@ func (m *marker) leaveOutRepeats(b *batch, events *block.Builder, ids []shard.Ev
 			b.leftOutRows = append(append(b.leftOutRows, make([]byte, i-len(b.leftOutRows))...), 1)
 		case id != shard.EventID{}:
 			m.seen[id] = true
-			b.claims.Add(id, at, at == b.arrival)
+			b.claims.Add(id, aliases[i], at, at == b.arrival)
 		}
 	}
 }
@@ -113,6 +114,10 @@ func (m *marker) addMarks(b *batch, events *block.Builder, ids []shard.EventID) 
 			b.Mark.Timed, b.Mark.Time = true, at
 		}
 	}
+	// The time by which a repeat is doubted depends on the request alone, as its mark does. Nodes of version 4 go by the selection.
+	if b.Mark.Timed && b.version >= version.V5 && b.leftOutTime != 0 {
+		b.Mark.Time = max(b.Mark.Time, b.leftOutTime)
+	}
 	b.Mark.Conclusive = b.Mark.Timed || allHaveIDs
 }
 
@@ -120,6 +125,9 @@ func (m *marker) addMarks(b *batch, events *block.Builder, ids []shard.EventID) 
 func (m *marker) describe(out *writer.Block, batches []*batch) {
 	for i, b := range batches {
 		out.Claims = append(out.Claims, &b.claims)
+		if len(b.claims.Events) > 0 {
+			out.Version = min(cmp.Or(out.Version, b.version), b.version)
+		}
 		if !m.writesMarks || !b.needsMarks() {
 			continue
 		}

@@ -62,6 +62,8 @@ type Config struct {
 	Limits func(shard.TenantID) quota.Limits
 	// ClusterVersion is as in writer.Config.
 	ClusterVersion func() version.Cluster
+	// Loaded, if set, returns an error until Limits and ClusterVersion are known.
+	Loaded func() error
 	// KeyWindow is an hour by default.
 	KeyWindow time.Duration
 
@@ -146,14 +148,17 @@ type Request struct {
 	// Selection, unless it is zero, is what the key's receipt keeps in place of a hash of Body.
 	// It is for a key that is itself a hash of what Body was selected from.
 	Selection uint64
+	// LeftOutTime is the latest own time among the events without ids that the selection leaves out, if that is later than all that it has.
+	LeftOutTime int64
 	// KeyIsHash says that Key is a hash of the request that Body came from. Identity needs that.
 	KeyIsHash bool
 	// SliceKeys are those under which a smaller node saves that request, and InSlices is the selection of the receipt that says so.
 	SliceKeys []string
 	InSlices  uint64
 	Identity  EventIdentity
-	// lost is as in batch.
-	lost map[shard.EventID]bool
+	// lost is as in batch, and version is the one by which it has its ids.
+	lost    map[shard.EventID]bool
+	version version.Cluster
 	// HasRoom is set while this node's ReserveRoom holds room for the batch.
 	HasRoom bool
 	// HomeOnly makes the batch fail, for a reason that may pass, if its key belongs to any shard but the dataset's home.

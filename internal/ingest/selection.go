@@ -49,6 +49,43 @@ func (n *Node) Recall(ctx context.Context, t Tenant, dataset, key string) (Recal
 	return Recalled{Receipt{Shard: first.Shard, Position: first.Position, Duplicate: true}, first.Content, first.Tail}, nil
 }
 
+// An OwnTime is that of one of a request's events without an id. PartKey is a key that it may have been saved under, besides the request's.
+type OwnTime struct {
+	Time    int64
+	PartKey string
+}
+
+// RecallByMarks is for a request that can't be saved as it is, and whose key is a hash of it. It returns a
+// receipt if some selection of its events has been saved, and the key's own, which would say which, is gone.
+func (n *Node) RecallByMarks(ctx context.Context, t Tenant, dataset, key string, events []OwnTime) (_ Receipt, err error) {
+	id, err := identify(t, dataset, key)
+	if err != nil || len(events) == 0 {
+		return Receipt{}, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, n.cfg.SaveTimeout)
+	defer cancel()
+	defer func() { err = classify(err) }()
+	hashed, times := shard.KeyOf(key), make([]int64, len(events))
+	for i, e := range events {
+		times[i] = e.Time
+	}
+	if may, err := n.datasets.MayHaveForgotten(ctx, id, hashed, times...); !may {
+		return Receipt{}, err
+	}
+	if _, known, err := n.datasets.Receipt(ctx, id, hashed); known || err != nil {
+		return Receipt{}, err
+	}
+	var traces []writer.Trace
+	for _, e := range events {
+		traces = append(traces, writer.Trace{Time: e.Time, Mark: markOfKey(hashed)})
+		if e.PartKey != "" {
+			traces = append(traces, writer.Trace{Time: e.Time, Mark: markOfKey(shard.KeyOf(e.PartKey))})
+		}
+	}
+	found, err := n.datasets.FindTraces(ctx, id, hashed, markOfKey(hashed), traces)
+	return Receipt{Shard: found.Shard, Position: found.Position, Duplicate: found.Position != 0}, err
+}
+
 // AbortKey makes sure that no batch is saved under a key from now on. It reports whether it was the first to use the key.
 // Without a selection it stops only the tries that have arrived so far, and leaves the key unused.
 func (n *Node) AbortKey(ctx context.Context, t Tenant, dataset, key string, selection uint64) (bool, error) {

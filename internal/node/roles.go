@@ -74,7 +74,7 @@ func (n *node) beIngest() error {
 	withinBudget := n.limitsWithinBudget(n.memory)
 	limits := func(tenant shard.TenantID) quota.Limits { return withinBudget(n.view.Limits(tenant)) }
 	cfg := ingest.Config{
-		Name: n.self.Name, Members: ingestMembers.founders(n.file), Cordoned: n.gathersNothing(), ClusterVersion: n.view.ClusterVersion,
+		Name: n.self.Name, Members: ingestMembers.founders(n.file), Cordoned: n.gathersNothing(), ClusterVersion: n.view.ClusterVersion, Loaded: n.view.Ready,
 		Log: n.log, Blobs: blobs, Shards: n.file.Shards, Limits: limits, KeyWindow: time.Duration(n.file.KeyWindow),
 		MemoryBytes: n.memory, MaxBatchBytes: batchBytes, Ceiling: n.ceiling,
 		MaxBatches: httpserver.IngestConnections(n.memory) * 2 / 3, Processors: coresForWork(), Now: n.clock.Estimate, Clock: n.clock,

@@ -12,6 +12,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"iter"
+	"strings"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 )
@@ -220,4 +221,9 @@ func (c Change) ApplyTo(ls Limits) Limits {
 		ls[l] = amount
 	}
 	return ls
+}
+
+// Refused reports whether err is a final refusal by this limit.
+func (l Limit) Refused(err error) bool {
+	return apierr.Is(err, apierr.QuotaExceeded) && strings.Contains(err.Error(), l.String())
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/codec"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/idempotency"
 )
@@ -78,6 +79,9 @@ type BatchClaim struct {
 	Claimant
 	Date   idempotency.Date
 	Events []EventID
+	// Aliases are the ids that an earlier cluster version gave those events. Nobody else may hold one, but they
+	// are not claimed, since that version can claim no more. They are sent only from cluster version 5.
+	Aliases []EventID
 	// Abandoned are blocks that the sender has made sure are not on their way, before it found that the events are not saved.
 	Abandoned []BlobID
 	// Times has the events' own times, if the claim is Marked.
@@ -89,7 +93,7 @@ type BatchClaim struct {
 // A marked one that counts has the conflict Forgotten for each batch that needs a lookup before its block may be added.
 // It is Stale unless the home is in its Epoch, and knows that epoch's survivors.
 //
-// Outcomes: Applied, KeyConflict, Stale, Suspended.
+// Outcomes: Applied, KeyConflict, Stale, Suspended, OldVersion.
 type Claim struct {
 	Dataset   DatasetID
 	Batches   []BatchClaim
@@ -98,6 +102,8 @@ type Claim struct {
 	Room uint64
 	// Epoch is only for marked claims.
 	Epoch Epoch
+	// Version is as in Data.
+	Version version.Cluster
 }
 
 func (r *Claim) apply(c *Catalog) Verdict {
@@ -124,6 +130,12 @@ func (r *Claim) code(c *codec.Codec) {
 	if r.isMarked() {
 		codec.Number(c, &r.Epoch)
 	}
+	hasAliases := r.Version >= version.V5 && slices.ContainsFunc(r.Batches, func(b BatchClaim) bool { return len(b.Aliases) > 0 })
+	c.Sections(versionSection(&r.Version), codec.Optional(tagAliases, hasAliases, func(c *codec.Codec) {
+		for i := range r.Batches {
+			codeEvents(c, &r.Batches[i].Aliases)
+		}
+	}))
 }
 
 func codeEvents(c *codec.Codec, events *[]EventID) {
@@ -159,10 +171,11 @@ func (h *heldClaims) hasRival(b *BatchClaim) bool {
 	for _, blob := range b.Abandoned {
 		yields[blob] = true
 	}
-	return slices.ContainsFunc(b.Events, func(e EventID) bool {
+	isHeld := func(e EventID) bool {
 		held := h.find(e)
 		return held != nil && !yields[held.Blob]
-	})
+	}
+	return slices.ContainsFunc(b.Events, isHeld) || slices.ContainsFunc(b.Aliases, isHeld)
 }
 
 func (m *Machine) addClaims(r *Claim) {

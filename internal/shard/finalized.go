@@ -5,19 +5,20 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/codec"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/version"
 )
 
 // A rollback takes a delete's SQL dialect with its record, and its positions name none. So a shard notes where it first
 // heard that cluster version 4 was active. No build from before that version can have accepted a delete at a later position.
 
-// NoteFinalized tells a shard that cluster version 4 is active. So does each batch, for a shard that has missed this.
+// NoteFinalized tells a shard that cluster version 4, or the later one that it names, is active. So does each batch, for a shard that has missed this.
 //
-// Outcomes: Applied.
-type NoteFinalized struct{}
+// Outcomes: Applied, OldVersion.
+type NoteFinalized struct{ Version version.Cluster }
 
 func (*NoteFinalized) apply(*Catalog) Verdict { return Verdict{} }
 
-func (*NoteFinalized) code(*codec.Codec) {}
+func (r *NoteFinalized) code(c *codec.Codec) { c.Sections(versionSection(&r.Version)) }
 
 // noteFinalized comes before any record is judged.
 func (m *Machine) noteFinalized(record Record) {

@@ -210,6 +210,9 @@ package shard
 //     the fence, and the position of the first block with marks.
 //   - 243, in key table, from version 4: The room that young claims have passed.
 //   - 244, in AbortKey, from version 4: The times of the request's events, which are saved under other keys.
+//   - 245, in Data, Claim, NoteFinalized; snapshot, from version 5: The cluster version that the record was prepared for; the
+//     highest of those. Such a record of an earlier version, or without the section, is void (`OldVersion`).
+//   - 246, in Claim, from version 5: For each batch, the ids that its events had before that version, where those differ.
 //
 // # Deletion vectors
 //

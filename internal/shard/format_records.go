@@ -82,7 +82,7 @@ func (r *Data) code(c *codec.Codec) {
 		triesSection(r.Batches),
 		codec.FlagSection(tagFinalized, &r.Finalized),
 		codec.Optional(tagVintage, r.Vintage != nil, func(c *codec.Codec) { codec.Pointee(c, &r.Vintage).code(c) }),
-		r.marksSection(),
+		r.marksSection(), versionSection(&r.Version),
 	)
 	c.Require(distinctKeys(r.Batches))
 }

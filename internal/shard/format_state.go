@@ -194,7 +194,7 @@ func (m *Machine) code(c *codec.Codec) {
 	codec.List(c, &m.marks, codeCheckpoint)
 	all := append(m.catalog.sections(), perDataset(tagMemories, m.memories, (*memory).sections))
 	all = append(all, codec.Optional(tagTenants, !m.rules.IsEmpty(), m.rules.Code), codec.Optional(tagAudits, len(m.audits) > 0, m.codeAudits))
-	all = append(all, listSection(&m.requiredList), m.rules.SilencesAndTrails())
+	all = append(all, listSection(&m.requiredList), versionSection(&m.version), m.rules.SilencesAndTrails())
 	all = append(all, m.calls.Sections(tagCall, tagWholeHash)...)
 	all = append(append(all, m.serviceSection(), m.stalledCalls.section(), m.pastTablesSection()), m.rollbackSections()...)
 	c.Sections(codec.ByTag(all)...)

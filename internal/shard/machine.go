@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/codec"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/idempotency"
 	"github.com/lanternwatch/shardlog/internal/rules"
 )
@@ -34,6 +35,8 @@ type Machine struct {
 	stalledCalls stalledService
 	// requiredList is the highest Version of any RequireList.
 	requiredList logtypes.Position
+	// version is the highest cluster version that a record has named: see version.go.
+	version version.Cluster
 
 	rollbacks
 
@@ -135,6 +138,9 @@ func oldestBlob(uploads []Upload) (name BlobID, ok bool) {
 func (m *Machine) judge(record Record) Verdict {
 	if m.AwaitsReconciliation() && refusedWhileSuspended(record) {
 		return void(Suspended)
+	}
+	if m.hearVersion(record) {
+		return void(OldVersion)
 	}
 	if m.wasPutByAnOldList(record) {
 		return void(OldList)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/codec"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/idempotency"
 )
 
@@ -37,7 +38,7 @@ type Batch struct {
 // Data adds one fresh block, which holds all the events of its batches. No two
 // of them may share a key, but for a source's, in order. It counts for all of them or for none.
 //
-// Outcomes: Applied, Stale, WrongShard, StaleFields, KeyConflict, EraClosed, OldList, EpochRequired.
+// Outcomes: Applied, Stale, WrongShard, StaleFields, KeyConflict, EraClosed, OldList, EpochRequired, OldVersion.
 type Data struct {
 	Dataset   DatasetID
 	Batches   []Batch
@@ -63,6 +64,8 @@ type Data struct {
 	HasIDs bool
 	// Finalized says that the writer knew cluster version 4 to be active. See finalized.go.
 	Finalized bool
+	// Version is the cluster version that the block was prepared for: see version.go.
+	Version version.Cluster
 }
 
 // Compaction swaps blocks for others that hold the same visible rows.

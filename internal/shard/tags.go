@@ -115,4 +115,6 @@ const (
 	tagForgottenClaims codec.Tag = 242
 	tagClaimRoom       codec.Tag = 243
 	tagEventTimes      codec.Tag = 244
+	tagVersion         codec.Tag = 245
+	tagAliases         codec.Tag = 246
 )

@@ -44,12 +44,15 @@ const (
 	OldList
 	// EpochRequired: the request may be a harmful replay from before a rollback: see rollback_epoch.go.
 	EpochRequired
+	// OldVersion: the record was prepared for an earlier cluster version than the shard has heard of. Prepare it again.
+	OldVersion
 	outcomes
 )
 
 var outcomeNames = [outcomes]string{
 	"applied", "stale", "busy", "no_dataset", "wrong_shard", "stale_fields", "key_conflict",
 	"era_closed", "input_gone", "delete_forgotten", "wrong_digest", "over_quota", "suspended", "late", "old_list", "epoch_required",
+	"old_version",
 }
 
 func (o Outcome) String() string { return outcomeNames[o] }

@@ -10,6 +10,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/base/lazymap"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/idempotency"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
@@ -34,6 +35,8 @@ type Claims struct {
 	Saved   map[shard.EventID]bool
 	Receipt shard.Receipt
 
+	// aliases has that of each of Events, or zero.
+	aliases []shard.EventID
 	// times and arrival are as in shard.BatchClaim.
 	times   shard.TimeRanges
 	arrival int64
@@ -44,12 +47,12 @@ type Claims struct {
 
 // Reset empties Events, for a block that is built anew with up to so many.
 func (c *Claims) Reset(events int) {
-	c.Events, c.times, c.arrival = make([]shard.EventID, 0, events), nil, 0
+	c.Events, c.aliases, c.times, c.arrival = make([]shard.EventID, 0, events), make([]shard.EventID, 0, events), nil, 0
 }
 
-// Add notes an event of the block, and its row's time. That is its batch's arrival if the event is timeless.
-func (c *Claims) Add(e shard.EventID, at int64, isTimeless bool) {
-	c.Events = append(c.Events, e)
+// Add notes an event of the block, its alias as in Repeat, and its row's time. That is its batch's arrival if the event is timeless.
+func (c *Claims) Add(e, alias shard.EventID, at int64, isTimeless bool) {
+	c.Events, c.aliases = append(c.Events, e), append(c.aliases, alias)
 	if isTimeless {
 		c.arrival = at
 	} else if !c.times.Has(at) {
@@ -59,6 +62,11 @@ func (c *Claims) Add(e shard.EventID, at int64, isTimeless bool) {
 
 // HasTimeless reports whether any of Events has no time of its own.
 func (c *Claims) HasTimeless() bool { return c.arrival != 0 }
+
+// withoutZeros joins lists of ids.
+func withoutZeros(lists ...[]shard.EventID) []shard.EventID {
+	return slices.DeleteFunc(slices.Concat(lists...), func(e shard.EventID) bool { return e == shard.EventID{} })
+}
 
 type seenRoom struct {
 	events uint64
@@ -92,12 +100,21 @@ func claimParts(id shard.DatasetID, to logtypes.Shard, blob shard.BlobID, b *Blo
 			Key: batch.Key, Content: batch.Content, Shard: to, Blob: blob,
 			KeyWasNew: claims.patience > 0, Arrival: claims.arrival, At: shard.ThisPosition, Marked: b.Marks != nil,
 		}}
-		for claim.Events = range slices.Chunk(claims.Events, shard.MaxClaimed) {
-			if len(parts) == 0 || parts[len(parts)-1].events+len(claim.Events) > shard.MaxClaimed {
-				parts = append(parts, &claimPart{Claim: shard.Claim{Dataset: id}})
+		add := func(ids int) {
+			if len(parts) == 0 || parts[len(parts)-1].events+ids > shard.MaxClaimed {
+				parts = append(parts, &claimPart{Claim: shard.Claim{Dataset: id, Version: b.Version}})
 			}
 			last := parts[len(parts)-1]
-			last.Batches, last.batches, last.events = append(last.Batches, claim), append(last.batches, uint32(i)), last.events+len(claim.Events)
+			last.Batches, last.batches, last.events = append(last.Batches, claim), append(last.batches, uint32(i)), last.events+ids
+		}
+		for claim.Events = range slices.Chunk(claims.Events, shard.MaxClaimed) {
+			add(len(claim.Events))
+		}
+		claim.Events = nil
+		if b.Version >= version.V5 {
+			for claim.Aliases = range slices.Chunk(withoutZeros(claims.aliases), shard.MaxClaimed) {
+				add(len(claim.Aliases))
+			}
 		}
 	}
 	return parts
@@ -123,7 +140,7 @@ func (c *Client) claimEvents(ctx context.Context, id shard.DatasetID, to logtype
 			doubted = append(doubted, part.batches[conflict.Batch])
 		}
 		if err != nil || result.Outcome != shard.Applied {
-			return result.Conflicts, err
+			return slices.Compact(result.Conflicts), err
 		}
 		last = result.Position
 		if record.Marks != nil && i == 0 {
@@ -149,6 +166,9 @@ func (c *Client) appendClaim(ctx context.Context, record *shard.Claim) (result R
 	}
 	for range 2 {
 		result, err = c.Append(ctx, home, record)
+		if result.Outcome == shard.OldVersion {
+			return Result{}, c.hearOfLaterVersion()
+		}
 		if err != nil || result.Outcome != shard.Stale {
 			return result, err
 		}
@@ -222,7 +242,7 @@ func (c *Client) stopRivals(ctx context.Context, id shard.DatasetID, events []sh
 // Ids belong to a dataset's incarnation: what a drop has taken is saved anew, unless this try arrived before the drop.
 func (c *Client) ResolveClaims(ctx context.Context, id shard.DatasetID, try idempotency.Date, r Repeat, claims *Claims) error {
 	claims.patience = min(max(2*claims.patience, firstPatience), lastPatience)
-	rivals, err := c.stopRivals(ctx, id, claims.Events, claims.patience/2+rand.N(claims.patience), claims.abandoned)
+	rivals, err := c.stopRivals(ctx, id, withoutZeros(claims.Events, claims.aliases), claims.patience/2+rand.N(claims.patience), claims.abandoned)
 	if err != nil {
 		return err
 	}

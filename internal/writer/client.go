@@ -63,6 +63,7 @@ type Client struct {
 	Config
 	// epoch is the last shard.Epoch that a batch has named and a shard has confirmed.
 	epoch      atomic.Uint64
+	isUpgraded atomic.Bool
 	started    time.Time
 	lastStamp  atomic.Pointer[seenStamp]
 	keyWatch   keyWatch
@@ -104,6 +105,7 @@ func New(cfg Config) *Client {
 		cfg.OnLookup = func() {}
 	}
 	c := &Client{Config: cfg, started: time.Now(), known: map[shard.DatasetID]*knowledge{}, accounts: map[shard.TenantID]*account{}}
+	c.followShards()
 	var start [4]byte
 	rand.Read(start[:])
 	c.serial.Store(binary.BigEndian.Uint32(start[:]))

@@ -37,6 +37,8 @@ type Repeat struct {
 	// Block has a row for each, and Events the id of each row, or zero.
 	Block  *Block
 	Events []shard.EventID
+	// Aliases has the id that each row has under the other cluster version that this build reads, or zero if that is the same.
+	Aliases []shard.EventID
 	// WasSaved is set if their request is known to have been saved. Own is then its batch, unless the receipt
 	// has gone, and Marks are those that the batch's rows without an id may have.
 	WasSaved bool
@@ -46,8 +48,7 @@ type Repeat struct {
 
 // Fates returns that of each of a repeat's rows.
 func (c *Client) Fates(ctx context.Context, id shard.DatasetID, r Repeat) ([]Fate, error) {
-	events := slices.DeleteFunc(slices.Clone(r.Events), func(e shard.EventID) bool { return e == shard.EventID{} })
-	rivals, err := c.stopRivals(ctx, id, events, firstPatience, nil)
+	rivals, err := c.stopRivals(ctx, id, withoutZeros(r.Events, r.Aliases), firstPatience, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -126,8 +127,11 @@ func (c *Client) newFates(id shard.DatasetID, r Repeat, rivals []rival) (*fateFi
 		*row = repeatedRow{number: i, id: e, time: times.Int(i), isTimeless: slices.Contains(r.Block.Arrivals, times.Int(i))}
 		row.isOpen = row.hasID() || r.WasSaved
 		claimant := claimedBy[e]
+		if other := claimedBy[r.Aliases[i]]; claimant == nil || claimant.holder == nil && other != nil {
+			claimant = other
+		}
 		if claimant == nil && row.hasID() {
-			claimant = thinnedNeighbour(r.Events, i, claimedBy, rivals)
+			claimant = cmp.Or(thinnedNeighbour(r.Events, i, claimedBy, rivals), thinnedNeighbour(r.Aliases, i, claimedBy, rivals))
 			row.mayBeThinned = claimant != nil
 		} else if claimant != nil {
 			row.holder = claimant.holder
@@ -217,6 +221,7 @@ func (f *fateFinder) settleByMarks(ctx context.Context, search *markSearch, rows
 	distinct := make(map[shard.EventID]bool, len(rows))
 	for _, row := range rows {
 		distinct[row.id] = true
+		search.addAlias(row.id, f.Aliases[row.number])
 	}
 	if err := f.lookForMarks(ctx, f.id, search, len(distinct), likely...); err != nil {
 		return err

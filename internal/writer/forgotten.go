@@ -120,6 +120,11 @@ func (c *Client) lookForBatches(ctx context.Context, id shard.DatasetID, to logt
 	if err == nil {
 		err = c.lookForMarks(ctx, id, &search, len(doubted), to)
 	}
+	if err == nil {
+		if err := c.keepSightings(ctx, id, b, doubted, search.found); err != nil {
+			return nil, err
+		}
+	}
 	var conflicts []shard.Conflict
 	for mark, i := range doubted {
 		batch, seen := &record.Batches[i], search.found[mark]
@@ -173,6 +178,7 @@ func (c *Client) lookForEvents(ctx context.Context, id shard.DatasetID, b *Block
 			search.timed = append(search.timed, m)
 		}
 	})
+	search.addAliasesOf(b, doubted)
 	sought := len(search.timed) + len(search.timeless)
 	if err != nil || sought == 0 {
 		return nil, err

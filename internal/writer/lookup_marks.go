@@ -18,6 +18,7 @@ type markSearch struct {
 	timed    []timedMark
 	timeless []block.Mark
 	arrivals shard.TimeRange
+	aliases
 
 	client *Client
 	tenant shard.TenantID
@@ -48,6 +49,7 @@ func (c *Client) lookForMarks(ctx context.Context, id shard.DatasetID, s *markSe
 		return nil
 	}
 	c.OnLookup()
+	s.seekAliases()
 	slices.SortFunc(s.timed, func(a, b timedMark) int { return cmp.Compare(a.time, b.time) })
 	s.client, s.tenant, s.timed, s.found, s.sought = c, id.Tenant, slices.Compact(s.timed), map[block.Mark]sighting{}, distinct
 	return c.searchBlocks(ctx, id, s, likely...)
@@ -206,6 +208,7 @@ func (s *markSearch) note(b storedBlock, marks []block.Mark, presences []presenc
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for i, m := range marks {
+		m = cmp.Or(s.idOf[m], m)
 		if presences[i] > s.found[m].presence {
 			s.found[m] = sighting{presences[i], b.shard, b.position}
 			if presences[i] == visible {

@@ -38,7 +38,7 @@ func (c *Client) ProlongKey(ctx context.Context, ids []shard.DatasetID, key shar
 func (c *Client) ProlongClaims(ctx context.Context, id shard.DatasetID, claims *Claims) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), leastSilence)
 	defer cancel()
-	rivals, _ := c.askClaims(ctx, id, slices.AppendSeq(slices.Clip(claims.Events), maps.Keys(claims.Saved)))
+	rivals, _ := c.askClaims(ctx, id, slices.AppendSeq(withoutZeros(claims.Events, claims.aliases), maps.Keys(claims.Saved)))
 	slices.SortFunc(rivals, func(a, b shard.HeldEvents) int { return cmp.Compare(a.At, b.At) })
 	for _, rival := range rivals[:min(len(rivals), mostHoldersAsked)] {
 		if receipt, known, _ := c.Receipt(ctx, id, rival.Key); known {

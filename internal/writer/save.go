@@ -1,6 +1,7 @@
 package writer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,6 +21,11 @@ const maxUploads = 4
 // ErrNotStored wraps the blob store's failure to take a block.
 var ErrNotStored = errors.New("storing a block")
 
+const cannotTell = "the dataset can't tell at present whether an earlier try was saved: send the request again"
+
+// ErrKeyless is AbortKey's answer while a dataset that was salvaged without its keys gives no receipt to a key that it does not know.
+var ErrKeyless = apierr.New(apierr.Unavailable, cannotTell)
+
 // Block is an encoded block and the batches whose events it holds.
 type Block struct {
 	Bytes []byte
@@ -35,6 +41,8 @@ type Block struct {
 	Marks []block.Mark
 	// Slicings is nil if Marks is. It has each batch's, which may be nil.
 	Slicings []*Slicing
+	// Version, unless it is zero, is the cluster version by which its events got their ids. Any other block suits every version.
+	Version version.Cluster
 	// Epoch is the one that all of their requests named, or zero.
 	Epoch shard.Epoch
 	// Arrivals are the times that its events got if they gave none. In an earlier try they got others.
@@ -86,6 +94,7 @@ func (c *Client) Save(ctx context.Context, id shard.DatasetID, to logtypes.Shard
 		if moved, err := c.hasMoved(ctx, id, k, to, &b); moved || err != nil {
 			return Saved{}, err
 		}
+		record.Version = cmp.Or(b.Version, c.ClusterVersion())
 		record.Clearance, err = c.clearance(ctx, id, k, to, &b)
 		if err != nil {
 			return Saved{}, err
@@ -178,6 +187,10 @@ func (c *Client) Save(ctx context.Context, id shard.DatasetID, to logtypes.Shard
 			k.screen.Store(&screen{})
 		case shard.StaleFields:
 			k.noteListed(to, nil, 0)
+		case shard.OldVersion:
+			if err := c.hearOfLaterVersion(); b.Version != 0 {
+				return Saved{}, err
+			}
 		case shard.OldList:
 			c.awaitLaterList(ctx, record.ListVersion)
 		case shard.EraClosed:
@@ -254,8 +267,10 @@ func (c *Client) abortKey(ctx context.Context, id shard.DatasetID, key shard.Key
 		case result.Outcome == shard.WrongShard:
 		case result.Outcome == shard.KeyConflict && (result.Conflicts[0].Clash == shard.Duplicate || result.Conflicts[0].Clash == shard.Reused):
 			return false, nil
+		case result.Outcome == shard.KeyConflict && result.Conflicts[0].Clash == shard.Keyless:
+			return false, ErrKeyless
 		default:
-			return false, apierr.New(apierr.Unavailable, "the dataset can't tell at present whether an earlier try was saved: send the request again")
+			return false, apierr.New(apierr.Unavailable, cannotTell)
 		}
 		if !beat.Sleep(ctx, movePoll) {
 			return false, ctx.Err()

@@ -9,12 +9,14 @@ import (
 // The rows of a batch from before cluster version 4 have no marks, and the build that saved them may have read their
 // values differently. So its receipt stands for its events, unless a note says that it left some to other batches.
 
-// leftOutKey is that of the note. It begins as its batch's key does, and so always has the same shard.
-func leftOutKey(key shard.Key) shard.Key {
-	note := shard.KeyOf("\x00left out " + string(key[:])) // no header can hold that key
+// noteKey is that of a note about a batch. It begins as the batch's key does, and so always has the same shard.
+func noteKey(key shard.Key, subject string) shard.Key {
+	note := shard.KeyOf("\x00" + subject + " " + string(key[:])) // no header can hold that key
 	copy(note[:4], key[:])
 	return note
 }
+
+func leftOutKey(key shard.Key) shard.Key { return noteKey(key, "left out") }
 
 // NoteLeftOut must precede the receipt of a batch that leaves events to others, unless it adds a block with marks.
 func (c *Client) NoteLeftOut(ctx context.Context, id shard.DatasetID, key shard.Key) error {

@@ -65,6 +65,9 @@ type item struct {
 	// fate is for one that this try has not saved. part counts from 1, if it is in one that has a key of its own.
 	fate writer.Fate
 	part int32
+	// time is the document's own, once it has been judged. isRecalled is set if marks alone show that its request was saved: see recall.go.
+	time       int64
+	isRecalled bool
 	// refusal says why it was not saved.
 	refusal *apierr.Error
 }
@@ -119,6 +122,8 @@ type request struct {
 	waiver  *ingest.Waiver
 	// hasRoom is set once the quotas have admitted them all: see reserveRoom.
 	hasRoom bool
+	// batches has the items of each index that is being saved.
+	batches map[string][]*item
 	// needs has the bytes for each index.
 	needs map[string]int
 	// standIns counts, by the index that they go to, those of the items that byIndex leaves out.
@@ -330,6 +335,7 @@ func (b *request) isKnown(ctx context.Context, indexes []string) bool {
 }
 
 func (b *request) saveAll(ctx context.Context, batches map[string][]*item) (ingest.Receipt, error) {
+	b.batches = batches
 	results := make(chan error, len(batches))
 	var first string
 	if !b.isSlice { // or else it is too late to refuse the whole request

@@ -3,12 +3,14 @@ package elastic
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/event"
 	"github.com/lanternwatch/shardlog/internal/gateway/intake"
+	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
@@ -21,7 +23,7 @@ func (x *index) confirm(ctx context.Context) error {
 func (b *request) excuseRepeats(ctx context.Context, items []item) error {
 	refused := map[string][]*item{}
 	for i := range items {
-		if it := &items[i]; it.refused() && it.refusal.Code == apierr.QuotaExceeded && it.hasID() && !it.tooLong {
+		if it := &items[i]; it.refused() && it.refusal.Code == apierr.QuotaExceeded && it.hasID() {
 			refused[it.index] = append(refused[it.index], it)
 		}
 	}
@@ -30,12 +32,7 @@ func (b *request) excuseRepeats(ctx context.Context, items []item) error {
 		if err := x.keepReadable(ctx); err != nil {
 			return err
 		}
-		err := x.eachFate(ctx, false, func(it *item, fate writer.Fate) {
-			if fate == writer.Kept {
-				it.refusal = nil
-			}
-		})
-		if err != nil {
+		if err := x.eachFate(ctx, false, excuse); err != nil {
 			return err
 		}
 	}
@@ -46,7 +43,8 @@ func (b *request) excuseRepeats(ctx context.Context, items []item) error {
 func (x *index) keepReadable(ctx context.Context) error {
 	return x.in.Convert(ctx, x.tenant, func() error {
 		scratch := new(block.Builder)
-		x.items = slices.DeleteFunc(x.items, func(it *item) bool { return intake.CheckEvent(it.document, x.limits, scratch) != nil })
+		anyLength := quota.Limits{quota.ValueBytes: quota.MaxValue}
+		x.items = slices.DeleteFunc(x.items, func(it *item) bool { return intake.CheckEvent(it.document, anyLength, scratch) != nil })
 		return nil
 	})
 }
@@ -59,7 +57,7 @@ func (x *index) eachFate(ctx context.Context, areSaved bool, visit func(*item, w
 		batch := x.batch
 		batch.Identity.Scope, batch.Key = x.scope, ""
 		if areSaved {
-			batch.Key = x.keyOf(run[0])
+			batch.Key, batch.PartKeys = x.keyOf(run[0]), func() []string { return x.partKeysOf(run) }
 		}
 		withIDs := slices.ContainsFunc(run, (*item).hasID)
 		for _, it := range run {
@@ -69,7 +67,9 @@ func (x *index) eachFate(ctx context.Context, areSaved bool, visit func(*item, w
 			}
 		}
 		fates, err := x.in.Confirm(ctx, batch, x.outerKeys...)
-		if err != nil {
+		if run[0].refused() && apierr.Is(errors.Unwrap(err), apierr.TooLarge) { // No try could save it here.
+			continue
+		} else if err != nil {
 			return err
 		}
 		if len(fates) > 0 && len(fates) != len(run) {
@@ -87,7 +87,7 @@ func runLength(items []*item, areSaved bool) int {
 	size, names := 0, 0
 	for i, it := range items {
 		size += len(it.document)
-		if !areSaved {
+		if !areSaved || it.isRecalled {
 			names += bytes.Count(it.document, []byte(":"))
 		}
 		if i > 0 && (size > largeBytes || names > event.MaxBatchFields || it.part != items[0].part) {

@@ -13,7 +13,6 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/lazymap"
-	"github.com/lanternwatch/shardlog/internal/gateway/intake"
 	"github.com/lanternwatch/shardlog/internal/quota"
 )
 
@@ -28,7 +27,7 @@ func IsRsyslog(r *http.Request) bool {
 // waitsOut reports whether a whole batch's refusal is to fail the request as an outage does, so that its sender
 // keeps the lines until there is room. The status must not be 422, at which syslog-ng drops them.
 func (b *request) waitsOut(refusal error) bool {
-	if b.hasRoom && intake.Exceeds(refusal, quota.FieldBytes) { // Other indexes are being saved, so these lines get stand-ins.
+	if b.hasRoom && quota.FieldBytes.Refused(refusal) { // Other indexes are being saved, so these lines get stand-ins.
 		return false
 	}
 	return b.ignoresItems() && apierr.Is(refusal, apierr.QuotaExceeded)

@@ -116,7 +116,7 @@ func (b *request) refuseIfFinal(items []*item, err error) error {
 	if err == nil {
 		return nil
 	}
-	if intake.Exceeds(err, quota.ValueBytes) { // which the items were within
+	if quota.ValueBytes.Refused(err) { // which the items were within
 		return intake.ErrRaced
 	}
 	failure := apierr.From(err)
@@ -133,7 +133,7 @@ func (b *request) refuseIfFinal(items []*item, err error) error {
 }
 
 func mayBeOneItemsFault(err error) bool {
-	return apierr.Is(err, apierr.BadEvent) || intake.Exceeds(err, quota.FieldNames)
+	return apierr.Is(err, apierr.BadEvent) || quota.FieldNames.Refused(err)
 }
 
 func (x *index) saveAsAWhole(ctx context.Context) (receipt ingest.Receipt, err error) {
@@ -177,6 +177,9 @@ func (x *index) saveAsAWhole(ctx context.Context) (receipt ingest.Receipt, err e
 	x.charged.Store(true)
 	if err := x.judge(ctx, x.limits); err != nil {
 		return receipt, err
+	}
+	if found, err := x.recallByMarks(ctx); found.Duplicate || err != nil {
+		return found, err
 	}
 	if refusal == nil || slices.ContainsFunc(x.items, (*item).refused) {
 		receipt, refusal = x.send(ctx, x.key, x.items, intake.WithinLenient(x.limits))
@@ -231,7 +234,7 @@ func (x *index) send(ctx context.Context, key string, items []*item, selection i
 	batch.Identity = x.identityOf(withoutRefused(items))
 	batch.HomeOnly = batch.HomeOnly && key == x.key
 	if key == x.key {
-		batch.SliceKeys = x.sliceKeys()
+		batch.SliceKeys, batch.LeftOutTime = x.sliceKeys(), x.leftOutTime(items, selection)
 	}
 	if batch.Whole == nil && len(batch.Lines) == 0 {
 		return ingest.Receipt{}, nil
@@ -263,7 +266,7 @@ func (x *index) judge(ctx context.Context, limits quota.Limits) error {
 	return x.in.Convert(ctx, x.tenant, func() error {
 		scratch := new(block.Builder)
 		for _, it := range x.items {
-			it.refusal = intake.CheckEvent(it.document, limits, scratch)
+			it.time, it.refusal = intake.CheckTimedEvent(it.document, limits, scratch)
 		}
 		return nil
 	})
@@ -378,7 +381,7 @@ func (x *index) finishPart(ctx context.Context, number int, part []*item) error 
 
 func (x *index) sendPart(ctx context.Context, key string, number int, part []*item) (ingest.Receipt, error) {
 	receipt, refusal := x.send(ctx, key, part, intake.OfPart(number, selected(part)))
-	if !intake.Exceeds(refusal, quota.FieldNames) {
+	if !quota.FieldNames.Refused(refusal) {
 		return receipt, refusal
 	}
 	// Another request has taken the room, so only the items with no new name can be saved.

@@ -26,7 +26,7 @@ const mostSearchedDepth = 3
 func standInKey(requestKey string) string { return requestKey + "-refused" }
 
 // saveStandIns saves an event for each document that is refused for itself, if its sender would drop that unnoticed.
-// A stand-in has the id of its line.
+// A stand-in is identified as its line is.
 func (b *request) saveStandIns(ctx context.Context, items []item) error {
 	if !b.ignoresItems() {
 		return nil
@@ -44,8 +44,10 @@ func (b *request) saveStandIns(ctx context.Context, items []item) error {
 	for name, items := range refused {
 		x := b.index(name, items)
 		x.batch.Key, x.batch.Selection, x.batch.Prepaid = standInKey(b.key), intake.WithinLenient(b.limits), true
-		x.batch.Identity = b.identityOf(items)
-		err := x.saveStandIns(ctx)
+		err := x.identifyStandIns(ctx)
+		if err == nil {
+			err = x.saveStandIns(ctx)
+		}
 		if err != nil && err == b.waiver.Refusal() {
 			return err
 		}
@@ -54,6 +56,20 @@ func (b *request) saveStandIns(ctx context.Context, items []item) error {
 		}
 	}
 	return nil
+}
+
+func (x *index) identifyStandIns(ctx context.Context) error {
+	x.batch.Identity = x.identityOf(x.items)
+	if len(x.batch.Identity.IDs) == 0 {
+		return nil
+	}
+	return x.in.Convert(ctx, x.tenant, func() error {
+		scratch := new(block.Builder)
+		for _, it := range x.items {
+			x.batch.Identity.AppendOriginal(it.document, scratch)
+		}
+		return nil
+	})
 }
 
 // saveStandIns gives them their documents' good fields, so that a delete by one of these finds them.
@@ -108,6 +124,22 @@ func (it *item) standInIndex() string {
 	return name
 }
 
+// ownTime is zero if the document has none. A bad one's must not depend on which of its fields have room, since a mark is sought by its time.
+func (it *item) ownTime(scratch *block.Builder) int64 {
+	if at, isEvent := intake.TimeOf(it.document, scratch); isEvent {
+		return at
+	}
+	stamps := map[string]json.RawMessage{}
+	_ = event.Members(it.document, func(name, value []byte) { // as far as it can be read
+		if name := string(name); (name == "@timestamp" || name == "timestamp") && stamps[name] == nil {
+			stamps[name] = value
+		}
+	})
+	line, _ := json.Marshal(stamps)
+	at, _ := intake.TimeOf(line, scratch)
+	return at
+}
+
 func (it *item) standIn(limits quota.Limits, omit func(shard.FieldHash) bool, scratch *block.Builder) []byte {
 	room := int(min(limits.Get(quota.ValueBytes), mostStandInBytes))
 	cut := func(text []byte) string { return strings.ToValidUTF8(string(text[:min(len(text), room)]), "") }
@@ -115,9 +147,8 @@ func (it *item) standIn(limits quota.Limits, omit func(shard.FieldHash) bool, sc
 	if len(it.document) > room {
 		fields["shardlog.cut_bytes"] = len(it.document) - room
 	}
-	scratch.Reset()
-	if event.Parse(scratch, event.Body{Format: event.NDJSON, Data: it.document}) == nil && scratch.Rows() > 0 && scratch.Time(0) != 0 {
-		fields[block.TimeField] = time.Unix(0, scratch.Time(0)).UTC()
+	if at := it.ownTime(scratch); at != 0 {
+		fields[block.TimeField] = time.Unix(0, at).UTC()
 	}
 	scratch.Reset()
 	line, _ := json.Marshal(fields)     // of strings, a number and a time in range

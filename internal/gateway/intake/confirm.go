@@ -21,14 +21,14 @@ var Doubts = map[writer.Fate]*apierr.Error{
 func (in *Intake) Confirm(ctx context.Context, b Batch, otherKeys ...string) ([]writer.Fate, error) {
 	r := ingest.Repeat{Dataset: b.Dataset, Format: event.NDJSON, Text: b.Lines, Identity: b.Identity, ConversionBytes: b.Memory.Bytes()}
 	if b.Key != "" {
-		r.Keys = append([]string{b.Key}, otherKeys...)
+		r.Keys, r.PartKeys = append([]string{b.Key}, otherKeys...), b.PartKeys
 	}
 	if b.Whole != nil {
 		r.Format, r.Text = b.Whole.Format, b.Whole.Text
 	}
 	fates, err := in.to.Confirm(ctx, b.Tenant, r)
 	if err != nil { // no refusal would be true of a request that is saved
-		return nil, apierr.New(apierr.Unavailable, "some of the events were saved before, and this node can't tell whether they are still there: send the same request again: %v", err)
+		return nil, apierr.New(apierr.Unavailable, "some of the events were saved before, and this node can't tell whether they are still there: send the same request again: %w", err)
 	}
 	return fates, nil
 }

@@ -46,6 +46,7 @@ type Ingester interface {
 	Prepay(tenant ingest.Tenant, batches, events int) error
 	MayLookUp(id shard.DatasetID, key string, times int, refusal error) bool
 	Recall(ctx context.Context, tenant ingest.Tenant, dataset, key string) (ingest.Recalled, error)
+	RecallByMarks(ctx context.Context, tenant ingest.Tenant, dataset, key string, events []ingest.OwnTime) (ingest.Receipt, error)
 	HasEarlierReceipts(ctx context.Context, tenant ingest.Tenant, dataset string) (bool, error)
 	AbortKey(ctx context.Context, tenant ingest.Tenant, dataset, key string, selection uint64) (first bool, err error)
 	ReserveKey(ctx context.Context, tenant ingest.Tenant, dataset, key string, selection uint64) error
@@ -137,7 +138,7 @@ func (in *Intake) Save(ctx context.Context, b Batch) (ingest.Receipt, error) {
 	receipt, err := in.to.Ingest(ctx, b.Tenant, ingest.Request{
 		Dataset: b.Dataset, Key: b.Key, Format: body.Format, Encoding: body.Encoding, Body: bytes.NewBuffer(body.Sent), Text: body.Text, Length: int64(len(body.Sent)),
 		Prepaid: b.Prepaid, Waiver: b.Waiver, Selection: uint64(b.Selection), ConversionBytes: b.Memory.Bytes(), HasRoom: b.HasRoom, HomeOnly: b.HomeOnly,
-		KeyIsHash: true, SliceKeys: b.SliceKeys, InSlices: uint64(InSlices), Identity: b.Identity,
+		KeyIsHash: true, LeftOutTime: b.LeftOutTime, SliceKeys: b.SliceKeys, InSlices: uint64(InSlices), Identity: b.Identity,
 	})
 	if apierr.Is(err, apierr.EpochRequired) { // a shipper drops a batch on 409, and keeps it on 503
 		return receipt, apierr.New(apierr.Unavailable, "%s", apierr.From(err).Message).After(5 * time.Second)

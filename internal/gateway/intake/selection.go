@@ -2,7 +2,6 @@ package intake
 
 import (
 	"context"
-	"strings"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/idempotency"
@@ -72,14 +71,34 @@ func (s Selection) Part() (part int, events uint32, ok bool) {
 // ErrRaced is for a request that can be answered rightly only when it comes again.
 var ErrRaced = apierr.New(apierr.Unavailable, "the tenant's limits changed while the request was being saved: send it again")
 
-// Exceeds reports whether err is a refusal by that limit.
-func Exceeds(err error, limit quota.Limit) bool {
-	return apierr.Is(err, apierr.QuotaExceeded) && strings.Contains(err.Error(), limit.String())
-}
-
 // Recall returns what the cluster remembers of a batch's key.
 func (in *Intake) Recall(ctx context.Context, b Batch) (ingest.Recalled, error) {
 	return in.to.Recall(ctx, b.Tenant, b.Dataset, b.Key)
+}
+
+// RecallByMarks is as in ingest.Node. It must precede the choice of a Selection.
+func (in *Intake) RecallByMarks(ctx context.Context, b Batch, events []ingest.OwnTime) (ingest.Receipt, error) {
+	return in.to.RecallByMarks(ctx, b.Tenant, b.Dataset, b.Key, events)
+}
+
+// Latest finds the Batch.LeftOutTime of a selection.
+type Latest struct{ selected, leftOut int64 }
+
+// Add takes the own time of an event without an id, or zero.
+func (l *Latest) Add(at int64, isSelected bool) {
+	if isSelected {
+		l.selected = max(l.selected, at)
+	} else {
+		l.leftOut = max(l.leftOut, at)
+	}
+}
+
+// LeftOut is zero if the selection has the latest time itself.
+func (l *Latest) LeftOut() int64 {
+	if l.leftOut > l.selected {
+		return l.leftOut
+	}
+	return 0
 }
 
 // AbortKey has the cluster remember a batch's key with a Selection of no events. It reports whether the key was new.

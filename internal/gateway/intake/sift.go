@@ -20,6 +20,20 @@ func CheckEvent(line []byte, limits quota.Limits, scratch *block.Builder) *apier
 	return readEvent(line, limits, scratch)
 }
 
+// CheckTimedEvent is CheckEvent, but also returns the event's own time. That is zero if it has none or can't be read.
+func CheckTimedEvent(line []byte, limits quota.Limits, scratch *block.Builder) (int64, *apierr.Error) {
+	defer scratch.Reset()
+	fault := readEvent(line, limits, scratch)
+	return timeRead(scratch, fault), fault
+}
+
+func timeRead(scratch *block.Builder, fault *apierr.Error) int64 {
+	if fault != nil && fault.Code != apierr.QuotaExceeded {
+		return 0
+	}
+	return scratch.Time(0)
+}
+
 // FieldsOf returns the fields of one event, and whether it could be saved.
 func FieldsOf(line []byte, limits quota.Limits, scratch *block.Builder) (fields []shard.FieldHash, ok bool) {
 	defer scratch.Reset()
@@ -55,11 +69,19 @@ type sifter struct {
 	limits  quota.Limits
 	scratch block.Builder
 	names   map[shard.FieldHash]bool // of the events that it has passed
+	// time is the own time of the last event, unless that has a string in idField.
+	time    int64
+	idField string
 }
 
 func (s *sifter) check(line []byte) *apierr.Error {
 	defer s.scratch.Reset()
-	if fault := readEvent(line, s.limits, &s.scratch); fault != nil {
+	fault := readEvent(line, s.limits, &s.scratch)
+	s.time = timeRead(&s.scratch, fault)
+	if s.idField != "" && len(s.scratch.TextRows(s.idField)) > 0 {
+		s.time = 0
+	}
+	if fault != nil {
 		return fault
 	}
 	added := NewNames(&s.scratch, s.names)
@@ -94,11 +116,14 @@ type Batch struct {
 	Memory    *Reservation
 	Prepaid   bool
 	Selection Selection
-	// SliceKeys, HasRoom, HomeOnly and Identity are as in ingest.Request.
-	SliceKeys []string
-	HasRoom   bool
-	HomeOnly  bool
-	Identity  ingest.EventIdentity
+	// PartKeys is as in ingest.Repeat.
+	PartKeys func() []string
+	// LeftOutTime, SliceKeys, HasRoom, HomeOnly and Identity are as in ingest.Request.
+	LeftOutTime int64
+	SliceKeys   []string
+	HasRoom     bool
+	HomeOnly    bool
+	Identity    ingest.EventIdentity
 	// Waiver is that of its whole request.
 	Waiver *ingest.Waiver
 	// EarlierKeys are those that earlier builds gave the request: see keys.go.
@@ -207,9 +232,11 @@ func (in *Intake) saveOnce(ctx context.Context, b *Batch, notes *event.Notes, re
 	}
 	b.Limits = Selection(first.Selection()).Limits(b.Limits)
 	var sifted []byte
+	var times []ingest.OwnTime
+	var latest Latest
 	good, bad := 0, 0
 	err = in.Convert(ctx, b.Tenant, func() (err error) {
-		sift, counted := &sifter{limits: b.Limits, names: map[shard.FieldHash]bool{}}, 0
+		sift, counted := &sifter{limits: b.Limits, names: map[shard.FieldHash]bool{}, idField: b.Identity.Field}, 0
 		for line := range bytes.Lines(b.Lines) {
 			const copies = 3 // of the one line that is being read and replaced
 			err = b.Memory.Grow(max(0, copies*len(line)-counted))
@@ -217,7 +244,12 @@ func (in *Intake) saveOnce(ctx context.Context, b *Batch, notes *event.Notes, re
 				return err
 			}
 			counted = max(counted, copies*len(line))
-			if fault := sift.check(line); fault == nil {
+			fault := sift.check(line)
+			latest.Add(sift.time, fault == nil)
+			if sift.time != 0 {
+				times = append(times, ingest.OwnTime{Time: sift.time})
+			}
+			if fault == nil {
 				good++
 			} else {
 				bad++
@@ -244,9 +276,14 @@ func (in *Intake) saveOnce(ctx context.Context, b *Batch, notes *event.Notes, re
 	case good == 0 || bad == 0:
 		return ingest.Receipt{}, refusal
 	}
+	if found, err := in.RecallByMarks(ctx, *b, times); found.Duplicate || err != nil {
+		b.unpaid = apierr.Is(refusal, apierr.BadEvent)
+		return found, err
+	}
+	b.LeftOutTime = latest.LeftOut()
 	// A batch that a quota refused has been charged to the rates. If what it used up
 	// could refuse it now, the same would happen to every resend.
-	b.Selection, b.Prepaid = WithinLenient(b.Limits), Exceeds(refusal, quota.ValueBytes)
+	b.Selection, b.Prepaid = WithinLenient(b.Limits), quota.ValueBytes.Refused(refusal)
 	receipt, err = in.Save(ctx, *b)
 	if err == nil && receipt.Position == 0 { // another try has just saved another selection
 		return receipt, ErrRaced

@@ -85,6 +85,10 @@ func (*sink) Recall(context.Context, ingest.Tenant, string, string) (ingest.Reca
 	return ingest.Recalled{}, nil
 }
 
+func (*sink) RecallByMarks(context.Context, ingest.Tenant, string, string, []ingest.OwnTime) (ingest.Receipt, error) {
+	return ingest.Receipt{}, nil
+}
+
 func (s *sink) post(signal int, contentType, encoding string, body []byte) *httptest.ResponseRecorder {
 	s.events = ""
 	w, r := httptest.NewRecorder(), httptest.NewRequest("POST", "/", bytes.NewReader(body))
