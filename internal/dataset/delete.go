@@ -71,6 +71,7 @@ func (c *Client) Delete(ctx context.Context, id shard.DatasetID, d Deletion) (wr
 // delete takes all that matches, unless it has bounds.
 func (c *Client) delete(ctx context.Context, id shard.DatasetID, d Deletion, bounds writer.Bounds) (writer.Positions, error) {
 	record := shard.Delete{Dataset: id, Where: d.Where, Key: shard.KeyOf(d.Key), KeyTime: d.KeyTime, KeyWindow: c.KeyWindow, Caller: d.Caller, WholeHash: true, Epoch: writer.NamedEpoch(ctx)}
+	record.Protects = c.Protects()
 	if bounds != nil {
 		record.Repeat, record.Before, record.BeforeHistory = true, record.Epoch, bounds[c.Layout.Home(id)]
 	}

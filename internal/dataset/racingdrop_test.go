@@ -94,7 +94,7 @@ func TestBatchesGoOnIfTheRepeatOfADropDies(t *testing.T) {
 // Each partition goes back to any record since the bar went up, after which it was lifted or its drop was made.
 // Only an earlier build puts one up.
 func TestBatchesGoOnAfterASetbackInTheRepeatOfADrop(t *testing.T) {
-	const records = 10 // more than either shard gets
+	const records = 11 // more positions than either shard uses
 	for _, lifted := range []bool{false, true} {
 		for kept := range logtypes.Position(records * records) {
 			eachRollback(t, func(s *story, goBack func(cut)) {

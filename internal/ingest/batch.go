@@ -49,6 +49,8 @@ type body struct {
 	text      []byte
 	textBytes int
 	tally     *samples.Tally
+	// sampleKey is the idempotency key of a request of samples, or empty.
+	sampleKey string
 }
 
 // parsed is what building a batch's block has found, besides its Content.

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -14,7 +15,9 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/pool"
 	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/dataset"
+	"github.com/lanternwatch/shardlog/internal/engine"
 	"github.com/lanternwatch/shardlog/internal/event"
 	"github.com/lanternwatch/shardlog/internal/event/samples"
 	"github.com/lanternwatch/shardlog/internal/quota"
@@ -22,7 +25,8 @@ import (
 	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
-// A batch of samples has no key and no marks. Readers count a series' sample once, however often it was saved.
+// A batch of samples leaves no receipt and has no marks. Readers count a series' sample once, however often it was saved.
+// Its sender's key serves only to have samples saved that a delete has just taken: see shard/protection.go.
 
 // ErrNoSamples ends a batch of which no sample can be saved. Its Tally says why.
 var ErrNoSamples = apierr.New(apierr.BadEvent, "the request has no sample that can be saved")
@@ -46,13 +50,60 @@ func (n *Node) saveSamples(ctx context.Context, b *batch, text []byte) (Receipt,
 			n.metrics.routed.Inc()
 		}
 	}
-	receipt, err := n.saveWithinWindow(ctx, b)
+	b.sampleKey = clock.ArrivalOf(ctx).Key
+	receipt, err := n.saveUnlessRemoved(ctx, b)
 	if err == nil {
 		n.advise(ctx, b, "")
 	} else if err == errPartitionBusy || ctx.Err() != nil || apierr.Is(classify(err), apierr.Unavailable) {
 		n.sampleDatasets.noteFailure(b.dataset)
 	}
 	return receipt, err
+}
+
+// saveUnlessRemoved leaves out the samples that the writer refuses. Each round has fewer.
+func (n *Node) saveUnlessRemoved(ctx context.Context, b *batch) (Receipt, error) {
+	for {
+		receipt, err := n.saveWithinWindow(ctx, b)
+		removed, isRemoved := errors.AsType[*writer.RemovedSamples](err)
+		if !isRemoved {
+			return receipt, err
+		}
+		if err := n.leaveOutSamples(ctx, b, removed.Rows); err != nil {
+			return Receipt{}, err
+		}
+	}
+}
+
+const removedReason = "a delete or a replacement has just taken such samples, and this may be a retry: to have them saved, send them with a new Idempotency-Key, such as a UUIDv7"
+
+// leaveOutSamples builds a batch's own block again without some rows, and counts those as rejected.
+func (n *Node) leaveOutSamples(ctx context.Context, b *batch, rows engine.RowSet) error {
+	b.rows -= rows.Count()
+	b.tally.Saved, b.tally.Rejected, b.tally.Reason = b.rows, b.tally.Rejected+rows.Count(), cmp.Or(b.tally.Reason, removedReason)
+	if rows.Count() == int(b.own.Upload.Rows) {
+		return ErrNoSamples
+	}
+	done, err := n.processors.Acquire(ctx, b.tenant.ID, b.queueTimeout)
+	if err != nil {
+		return err
+	}
+	defer done()
+	whole, err := block.Open(b.own.Bytes)
+	if err != nil {
+		return err
+	}
+	table, err := whole.ReadSeries(whole.Data())
+	if err != nil {
+		return err
+	}
+	layout := block.SeriesLayout{Keys: whole.Keys, MaxRows: whole.Rows, MaxSeries: whole.Series}
+	rest, _, err := block.MergeSeries([]block.VisibleSeries{{SeriesTable: table, Hidden: rows, Greatest: block.MaxMillis}}, layout, block.Fast)
+	if err != nil {
+		return err
+	}
+	b.dropBlock()
+	_, err = describeSamples(rest[0].Data(), []*batch{b})
+	return err
 }
 
 // buildSamples is the rest of build for a group that has samples.
@@ -85,9 +136,17 @@ func (n *Node) buildSamples(batches []*batch, work *workspace, slot *sched.Slot)
 	} else if err != nil {
 		return nil, apierr.New(apierr.Internal, "%w", err)
 	}
+	return describeSamples(data, batches)
+}
+
+// describeSamples counts the block against the first batch's memory.
+func describeSamples(data []byte, batches []*batch) (*writer.Block, error) {
 	out, err := describeFor(data, batches)
 	if err != nil {
 		return nil, err
+	}
+	for _, b := range batches {
+		out.SampleKeys = append(out.SampleKeys, b.sampleKey)
 	}
 	batches[0].held.Adjust(len(data))
 	if len(batches) == 1 {

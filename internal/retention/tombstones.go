@@ -68,19 +68,23 @@ func (n *Node) strip(ctx context.Context, s logtypes.Shard, id shard.DatasetID, 
 	return errors.Join(err, n.worker.Reader.Await(ctx, s, last))
 }
 
-// lookAtTombstones has a dataset's tombstones ended, once the first has had a key window by the stamps.
+// lookAtTombstones has a dataset's tombstones and removals ended, once the first has had a key window by the stamps,
+// or once a removal's condition must be erased.
 func (n *Node) lookAtTombstones(ctx context.Context, v worker.View, d worker.Dataset, now logtypes.Time, due func(logtypes.Time) bool) {
-	first := never
+	first, erasure := never, never
 	for _, t := range d.Tombstones() {
 		first = min(first, t.Deleted.Add(v.KeyWindow))
 	}
+	for _, r := range d.RecentRemovals() {
+		first, erasure = min(first, r.Time.Add(v.KeyWindow)), min(erasure, d.ErasureDue(r))
+	}
 	c := chore{"end tombstones", v.Shard, d.ID}
-	if first == never || !due(max(first, n.resting[c])) {
+	if first == never || !due(max(min(first, erasure), n.resting[c])) {
 		return
 	}
 	end := func(ctx context.Context) error {
 		horizon, err := n.client.Horizon(ctx, d.ID, v.Shard, v.KeyWindow)
-		if err == nil && horizon > first.Add(-v.KeyWindow) { // or else an outage has prolonged it
+		if err == nil && (horizon > first.Add(-v.KeyWindow) || erasure <= now) { // or else an outage has prolonged it
 			_, err = n.append(ctx, v.Shard, &shard.EndTombstones{Dataset: d.ID, Before: horizon})
 		}
 		return err

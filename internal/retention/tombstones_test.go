@@ -141,3 +141,34 @@ func TestAnOutageEndsNoTombstone(t *testing.T) {
 		}
 	})
 }
+
+// ADM102.
+func TestTheConditionOfADeleteOfSamplesGoesWithItsErasureOrItsKeyWindow(t *testing.T) {
+	for eraseWithin, kept := range map[time.Duration]time.Duration{shard.MinEraseWithin: 2 * time.Minute, shard.DefaultEraseWithin: time.Hour} {
+		simtime.Test(t, func(t *testing.T) {
+			s := newOneShard(t, nil)
+			defer s.startWorker()()
+			add := func(r shard.Record) { must(s.writer.Append(s.Context(), 0, r)) }
+			recent := func() []shard.RecentRemoval {
+				q := shard.AskRecentRemovals{Dataset: s.id}
+				must(shard.Ask(s.Context(), s.config.Log, 0, &q))
+				return q.Recent
+			}
+			add(&shard.Configure{Dataset: s.id, Settings: shard.Settings{Version: 1, Requested: 1, EraseWithin: eraseWithin}, Width: 1})
+			add(&shard.NoteSamples{Dataset: s.id, KeyWindow: time.Hour, Version: 1})
+			add(&shard.Delete{Dataset: s.id, Where: "secret", Meaning: shard.Meaning{Dialect: 1}, Protects: true})
+			time.Sleep(kept)
+			if got := recent(); len(got) != 1 || got[0].Where == "" {
+				t.Errorf("after %v the removals are %+v", kept, got)
+			}
+			time.Sleep(kept/4 + time.Minute)
+			if got := recent(); len(got) > 0 && got[0].Where != "" {
+				t.Errorf("with erase_within %v, the condition is kept too long", eraseWithin)
+			}
+			time.Sleep(70 * time.Minute)
+			if got := recent(); len(got) > 0 {
+				t.Errorf("after the key window the removals are %+v", got)
+			}
+		})
+	}
+}

@@ -224,6 +224,7 @@ func (r *Purge) apply(c *Catalog) Verdict {
 	c.report(Effect{Kind: DatasetReset})
 	c.removeBlocks(d, func(*Block) bool { return true })
 	c.dropAllTombstones(d)
+	c.endRemovals(d, Always.To)
 	c.commit(r.Dataset, d)
 	delete(c.datasets, r.Dataset)
 	if len(d.Retired) > 0 || d.Announcement != nil || slices.ContainsFunc(d.Deletes, func(p Predicate) bool { return p.Meaning.Dialect != 0 }) {

@@ -24,6 +24,9 @@ func (m *Machine) data(r *Data) Verdict {
 	if d.Settings.BarsBatches && !m.part(r.Dataset).Swept {
 		return void(Busy)
 	}
+	if !d.isScreened(r) {
+		return void(Stale)
+	}
 	if !m.isCleared(r) {
 		return void(EpochRequired)
 	}

@@ -335,7 +335,7 @@ func (d *Dataset) unerasedBytes(sharers uint32) (bytes int64) {
 	for i := range d.Retired {
 		add(&d.Retired[i].Predicate)
 	}
-	return bytes
+	return bytes + int64(d.removalBytes())
 }
 
 // AskCapacity asks how full a shard is, and the log node that answers for it.

@@ -210,6 +210,7 @@ type Dataset struct {
 	SummarySets []*SummarySet
 	wishes      rareList[Wish]
 	tombstones  rareList[*Tombstone]
+	protection  *protection // or nil
 	// Hastened is the position up to which deletes are to be erased without waiting.
 	Hastened logtypes.Position
 	// Announcement is a delete that is expected soon, or nil. It hides nothing.

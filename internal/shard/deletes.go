@@ -73,6 +73,7 @@ func (r *Delete) apply(c *Catalog) Verdict {
 		return void(Busy)
 	}
 	d.keepsFields = d.keepsFields || r.Meaning.Dialect != 0
+	c.protectDelete(d, r)
 	p := r.Predicate(c.Position, c.Time)
 	p.Announced = d.takeAnnouncement(r)
 	c.addDelete(d, p, r.Origin)

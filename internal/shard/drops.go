@@ -71,6 +71,7 @@ func (m *Machine) part(id DatasetID) Part {
 func (c *Catalog) clear(d *Dataset) {
 	c.removeAllBlocks(d)
 	c.dropAllTombstones(d)
+	c.endRemovals(d, Always.To)
 	d.forgetFields()
 	c.setExpiry(d, Expiry{})
 	d.sourceTable().drop(c.Time)

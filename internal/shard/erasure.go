@@ -170,6 +170,7 @@ func (q *AskDeleteLoad) answer(m *Machine) {
 		for i := range d.Retired {
 			q.Unerased.Bytes += d.Retired[i].Bytes()
 		}
+		q.Unerased.Bytes += d.removalBytes()
 		if id == q.Dataset {
 			pending.Count = uint64(len(d.Deletes))
 			q.Unerased.Count = uint64(len(d.Deletes) + len(d.Retired))

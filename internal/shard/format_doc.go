@@ -89,10 +89,13 @@ package shard
 //   - 48, in snapshot: A flag that retired deletes await a Cleared, and the sum of those so far, laid out as one.
 //   - 50, in Narrow: The version of the settings that it was decided on. It is void under any other, and during a
 //     drop.
-//   - 51, in Data; dataset, from version 4: Nothing, and the block has events with ids; a flag for each block that may.
+//   - 51, in Data; dataset, from version 4: Nothing, and the block has marks; a flag for each block that may.
 //   - 52, in Compaction; dataset, from version 4: Uploads that have the marks of the deleted rows which it drops; the
 //     tombstones. Those, StripTombstones (102) and EndTombstones (103) are laid out in `tombstones.go`.
 //   - 53, in the answer to AskBlocks, from version 4: The time before which the key windows of deletes have ended.
+//   - 54, in Delete, a replacement; Data; dataset, from version 5: Nothing, and the removal protects what it takes; the
+//     home's position and version by which samples were screened; the last delete and the recent removals. Those and
+//     NoteSamples (104) are laid out in `protection.go`.
 //   - 60, in Configure, PutRule, PutDashboard, NoteCall: The bits of what the call sets (existence, partitions,
 //     retention, autoscale, erase_within, equal_requests, derived, weight; all for a drop, a rule or a dashboard), and
 //     how far a wait for calls without a key has moved its date.

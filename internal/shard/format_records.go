@@ -75,7 +75,7 @@ func (r *Data) code(c *codec.Codec) {
 			for i := range r.Batches {
 				c.Raw(r.Batches[i].Tail[:])
 			}
-		}), codec.FlagSection(tagHasIDs, &r.HasIDs), r.Clearance.section(),
+		}), codec.FlagSection(tagHasIDs, &r.HasIDs), r.screenedSection(), r.Clearance.section(),
 		witnessedSection(&r.Witnessed),
 		codec.Optional(tagSources, slices.ContainsFunc(r.Batches, hasOffsets), r.codeOffsets),
 		codec.Optional(tagReplacement, r.Replaces != nil, func(c *codec.Codec) { codec.Pointee(c, &r.Replaces).code(c) }),
@@ -130,7 +130,7 @@ func (r *Delete) code(c *codec.Codec) {
 		codec.FlagSection(tagWholeHash, &r.WholeHash), codec.FlagSection(tagByKey, &r.ByKey),
 		codec.Optional(tagUnlessAfter, r.UnlessAfter != 0, func(c *codec.Codec) { codec.Number(c, &r.UnlessAfter) }), timeSection(tagV1Rollbacks, &r.UnlessResumed),
 		codec.Optional(tagReplacement, r.VoidFrom != 0, func(c *codec.Codec) { codec.Number(c, &r.VoidFrom) }),
-		codec.FlagSection(tagRenewsSpan, &r.RenewsSpan), r.Epoch.section(),
+		codec.FlagSection(tagRenewsSpan, &r.RenewsSpan), codec.FlagSection(tagProtection, &r.Protects), r.Epoch.section(),
 		codec.Optional(tagVintage, r.Before != 0, func(c *codec.Codec) {
 			codec.Number(c, &r.Before)
 			codec.Signed(c, &r.Acknowledged)

@@ -74,6 +74,7 @@ var kinds = [256]kindInfo{
 	101: record[NoteFinalized](logtypes.Reclaims),
 	102: record[StripTombstones](logtypes.Reclaims),
 	103: record[EndTombstones](logtypes.Reclaims),
+	104: record[NoteSamples](logtypes.Adds),
 
 	112: record[SaveSummary](logtypes.Adds),
 	113: record[CorrectSummaries](logtypes.Adds),
@@ -131,6 +132,7 @@ var kinds = [256]kindInfo{
 	233: question[AskV1Rollback](),
 	234: question[AskFirstTry](),
 	235: question[AskFiledKeys](),
+	236: question[AskRecentRemovals](),
 	240: question[AskSpread](),
 	178: question[rules.AskEnds](),
 	210: question[rules.AskSilences](),

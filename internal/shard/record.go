@@ -62,6 +62,8 @@ type Data struct {
 	Marks *MarkCheck
 	// HasIDs is as in Block. It needs cluster version 4.
 	HasIDs bool
+	// Screened is set for samples, from cluster version 5: see protection.go.
+	Screened *Screened
 	// Finalized says that the writer knew cluster version 4 to be active. See finalized.go.
 	Finalized bool
 	// Version is the cluster version that the block was prepared for: see version.go.
@@ -143,6 +145,8 @@ type Delete struct {
 	// RenewsSpan has the home shard remember a span that the delete inherits for the delete's own life: see
 	// rememberKeyless. Only earlier builds left it out of a delete without a key.
 	RenewsSpan bool
+	// Protects is set from cluster version 5: see protection.go.
+	Protects bool
 }
 
 // Expire applies retention, as of the earlier of its stamp and Witnessed. The period comes

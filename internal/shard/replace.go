@@ -32,6 +32,8 @@ type Replacement struct {
 	NotesTable bool
 	// Origin is as in origin.go. It needs cluster version 3 too.
 	Origin string
+	// Protects is as in Delete.
+	Protects bool
 }
 
 // Table is a replacement's block and key. They go with the settings that empty the other shards, so that
@@ -80,7 +82,8 @@ func (s Metadata) IsFenced(l Layout) bool {
 
 func (r *Replacement) code(c *codec.Codec) {
 	c.Text(&r.Caller)
-	c.InnerSections(append(callSections(&r.Call), codec.FlagSection(tagFenced, &r.Fenced), codec.FlagSection(tagTable, &r.NotesTable), originSection(&r.Origin))...)
+	c.InnerSections(codec.ByTag(append(callSections(&r.Call), codec.FlagSection(tagProtection, &r.Protects),
+		codec.FlagSection(tagFenced, &r.Fenced), codec.FlagSection(tagTable, &r.NotesTable), originSection(&r.Origin)))...)
 }
 
 // replace words its verdicts as those on a batch, so that the writer discards a block which was not added.
@@ -114,6 +117,7 @@ func (m *Machine) replace(r *Data) Verdict {
 
 // beginGeneration comes before a replacement's block is added.
 func (c *Catalog) beginGeneration(d *Dataset, r *Replacement, b Upload) {
+	c.protectReplacement(d, r)
 	next := d.Settings
 	next.Table = TableNote{}
 	if r.NotesTable && (d.Span > 1 || d.Route.Change > 0) { // a delete may be on its way to shards that have left

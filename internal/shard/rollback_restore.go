@@ -153,6 +153,9 @@ func (m *Machine) Rewind(now, witnessed logtypes.Time, all []*Machine) {
 			back(&rewound.Deleted)
 			d.Tombstones()[i] = &rewound
 		}
+		for i := range d.RecentRemovals() {
+			back(&d.RecentRemovals()[i].Time)
+		}
 		for i := range d.Retired {
 			back(&d.Retired[i].Time)
 		}

@@ -51,6 +51,7 @@ const (
 	tagHasIDs             codec.Tag = 51
 	tagTombstones         codec.Tag = 52
 	tagHorizon            codec.Tag = 53
+	tagProtection         codec.Tag = 54
 	tagSets               codec.Tag = 60
 	tagConfirms           codec.Tag = 61
 	tagByDataset          codec.Tag = 70

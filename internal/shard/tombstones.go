@@ -30,7 +30,7 @@ type Tombstone struct {
 func (d *Dataset) Tombstones() []*Tombstone { return d.tombstones.all() }
 
 // isProtecting reports whether something here keeps deleted events gone. That ages as a key does.
-func (d *Dataset) isProtecting() bool { return len(d.Tombstones()) > 0 }
+func (d *Dataset) isProtecting() bool { return len(d.Tombstones())+len(d.RecentRemovals()) > 0 }
 
 // IsWhole reports whether the tombstone has yet to be stripped.
 func (t *Tombstone) IsWhole() bool { return t.WholeSince != 0 }
@@ -43,11 +43,14 @@ func (b *Block) AsTombstone(at logtypes.Position, deleted logtypes.Time) *Tombst
 	return &Tombstone{Upload: b.Upload, Times: b.Times(), Deleted: deleted, WholeSince: at}
 }
 
-// bury disposes of a block that leaves without being rewritten.
+// bury disposes of a block that leaves without being rewritten. An expiry leaves no tombstone of its own, but ends no delete's.
 func (c *Catalog) bury(d *Dataset, b *Block) {
-	if b.HasIDs && !d.whollyExpired(b) {
+	switch deletes := d.DeletesFor(b); {
+	case b.HasIDs && !d.whollyExpired(b):
 		d.tombstones.set(append(d.Tombstones(), b.AsTombstone(c.Position, c.Time)))
-	} else {
+	case b.HasIDs && d.protection != nil && len(deletes) > 0:
+		d.tombstones.set(append(d.Tombstones(), b.AsTombstone(c.Position, deletes[len(deletes)-1].Time)))
+	default:
 		c.Garbage = append(c.Garbage, Garbage{b.Blob, c.Position})
 	}
 }
@@ -95,7 +98,8 @@ func (c *Catalog) dropAllTombstones(d *Dataset) {
 	c.dropTombstones(d, func(*Tombstone) bool { return true })
 }
 
-// EndTombstones drops the tombstones of what was deleted before a time, which is an AskForgotten.Horizon. It needs cluster version 4.
+// EndTombstones drops the tombstones and the removals of what was deleted before a time, which is
+// from an AskForgotten.Horizon. It also erases the removals' conditions that are due. It needs cluster version 4.
 //
 // Outcomes: Applied, Stale.
 type EndTombstones struct {
@@ -105,7 +109,7 @@ type EndTombstones struct {
 
 func (r *EndTombstones) apply(c *Catalog) Verdict {
 	d, hasEnded := c.lookup(r.Dataset), func(t *Tombstone) bool { return t.Deleted < r.Before }
-	if !slices.ContainsFunc(d.Tombstones(), hasEnded) {
+	if !c.endRemovals(d, r.Before) && !slices.ContainsFunc(d.Tombstones(), hasEnded) {
 		return void(Stale)
 	}
 	c.dropTombstones(d, hasEnded)

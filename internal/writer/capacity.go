@@ -40,7 +40,7 @@ func (w *keyWatch) noteNearlyFull() { w.until.Store(new(time.Now().Add(watchKeys
 // IsRefusal reports whether Save has turned a block away for a quota, or for lack of room.
 // Nothing was saved then, but an earlier try under the same key may have been.
 func IsRefusal(err error) bool {
-	return apierr.Is(err, apierr.QuotaExceeded) || apierr.Is(err, apierr.EpochRequired) || errors.Is(err, shard.ErrNoCapacity)
+	return apierr.Is(err, apierr.QuotaExceeded) || apierr.Is(err, apierr.EpochRequired) || errors.Is(err, shard.ErrNoCapacity) || isRemovedSamples(err)
 }
 
 // admitKeys returns a shard.ErrNoCapacity unless the shard's log node has room for a block's keys.

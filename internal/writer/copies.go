@@ -221,7 +221,7 @@ func NotFound(id shard.DatasetID) error { return apierr.New(apierr.NotFound, "no
 // so each shard takes it once, and none takes it after the settings' version has moved on.
 func (c *Client) finishDrop(ctx context.Context, id shard.DatasetID, s shard.Metadata) error {
 	all := *shard.DeleteOfDrop(id, s.Settings.Version)
-	all.KeyWindow, all.Caller = c.KeyWindow, s.Settings.DroppedBy
+	all.KeyWindow, all.Caller, all.Protects = c.KeyWindow, s.Settings.DroppedBy, c.Protects()
 	if c.Clock != nil { // for the audit trail, by which rules' histories are erased, and to void late deletes
 		now := c.LogTime()
 		all.Call = shard.DropCall(idempotency.Date{Earliest: now, Latest: now, Life: clock.MaxLife}, id)

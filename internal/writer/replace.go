@@ -31,7 +31,7 @@ func (c *Client) Replace(ctx context.Context, id shard.DatasetID, b Block, calle
 	} else if err == nil {
 		b.frees, err = c.admitReplacement(ctx, id)
 	}
-	b.Batches, b.replaces = make([]shard.Batch, 1), &shard.Replacement{Call: call, Caller: caller, Fenced: true, NotesTable: true, Origin: b.Origin}
+	b.Batches, b.replaces = make([]shard.Batch, 1), &shard.Replacement{Call: call, Caller: caller, Fenced: true, NotesTable: true, Origin: b.Origin, Protects: c.Protects()}
 	f := fence{Client: c, id: id, call: call}
 	if !b.isRepeat {
 		ctx, f.pace = withPace(ctx)

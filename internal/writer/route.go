@@ -40,6 +40,7 @@ type knowledge struct {
 	// screen is nil unless a shard has lately asked for the epoch. screening is a lock that a caller can give up on.
 	screen    atomic.Pointer[screen]
 	screening chan struct{}
+	samples   atomic.Pointer[sampleScreen]
 	// born is a time by which the name had been a dataset's. Only Age sets it.
 	born atomic.Pointer[time.Time]
 	// earlier is what HasEarlierReceipts last found.

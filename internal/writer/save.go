@@ -43,6 +43,8 @@ type Block struct {
 	Slicings []*Slicing
 	// Version, unless it is zero, is the cluster version by which its events got their ids. Any other block suits every version.
 	Version version.Cluster
+	// SampleKeys is for a block of samples. It has each batch's idempotency key, which may be empty.
+	SampleKeys []string
 	// Epoch is the one that all of their requests named, or zero.
 	Epoch shard.Epoch
 	// Arrivals are the times that its events got if they gave none. In an earlier try they got others.
@@ -147,6 +149,10 @@ func (c *Client) Save(ctx context.Context, id shard.DatasetID, to logtypes.Shard
 			c.abandon(ctx, to, record.Block.Blob, &b)
 			return Saved{Conflicts: conflicts}, err
 		}
+		if conflicts, err := c.screenSamples(ctx, id, &b, &record); err != nil || conflicts != nil {
+			c.Discard(ctx, to, record.Block.Blob)
+			return Saved{Conflicts: conflicts}, err
+		}
 		record.Witnessed = c.Clock.Witnessed()
 		result, err := c.Append(ctx, to, &record)
 		if err != nil {
@@ -171,6 +177,10 @@ func (c *Client) Save(ctx context.Context, id shard.DatasetID, to logtypes.Shard
 			k.route.Store(nil)
 			return Saved{}, nil
 		case shard.Stale:
+			if record.Screened != nil {
+				k.samples.Store(nil)
+				continue
+			}
 			// Another batch with the same events, a fence or a rollback came first. Nothing was saved, so the caller routes the block again.
 			return Saved{}, nil
 		case shard.Busy:

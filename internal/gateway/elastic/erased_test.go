@@ -250,3 +250,19 @@ func TestADeleteOutlastsATryThatArrivedWithinItsWindow(t *testing.T) {
 		})
 	}
 }
+
+// WRI9. The expiry takes only a part of the block.
+func TestADeletedDocumentStaysDeletedThoughItHasExpiredSince(t *testing.T) {
+	withNode(t, func(f *fleet, node *ledger) {
+		f.send(node, timedDocuments(1, 2)+documents(3))
+		f.serve(3 * time.Hour)
+		f.deleteWhere(node, "id = 1")
+		setRetention := func(d time.Duration) {
+			orPanic(node.Configure(f.arrive(), ingest.Tenant{ID: 1}, "d", dataset.Change{Retention: &d}))
+		}
+		setRetention(24 * time.Hour)
+		f.appendTo(homeOfD, &shard.Expire{Dataset: datasetD})
+		setRetention(0)
+		f.wantDoubted(node, timedDocuments(1, 100), 1)
+	})
+}

@@ -1,0 +1,295 @@
+package shard
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/codec"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+)
+
+// Samples have no marks, and so no tombstones. A removal's condition and its time stand for them instead. The home
+// keeps those as long as it would a tombstone, and a writer screens each block of samples against them. Every shard
+// voids a block whose screen is from before the last removal or change of settings that it has had.
+//
+// All of this needs cluster version 5. journal/deleted-samples.md has the alternatives.
+
+// MaxSampleKeys bounds the keys that a home remembers of a dataset's samples.
+const MaxSampleKeys = 4096
+
+// protection is a dataset's from its first record that Protects. It never changes.
+type protection struct {
+	// lastDelete is the home's position of the latest delete here.
+	lastDelete logtypes.Position
+	// The home alone has this.
+	Removals
+}
+
+// Removals is what a block of samples is screened against.
+type Removals struct {
+	// TakesSamples is set once a writer has had samples for this incarnation of the dataset.
+	TakesSamples bool
+	// Recent are those whose key windows may not have ended, in order.
+	Recent []RecentRemoval
+	// Keys are those that samples have come under, but for UUIDv7s, which tell their age.
+	Keys []SampleKey
+}
+
+// A SampleKey is the hash of an idempotency key, and where it was first used. No earlier removal can have taken its samples.
+type SampleKey struct {
+	Hash  uint64
+	First logtypes.Position
+}
+
+// A RecentRemoval is a delete, a replacement or a drop.
+type RecentRemoval struct {
+	Position logtypes.Position
+	Time     logtypes.Time
+	Bars     Bar
+	// Where and Meaning are set if it BarsMatching.
+	Where   string
+	Meaning Meaning
+}
+
+// A Bar says which of the samples that are dated up to a removal's time must not be saved again.
+type Bar uint8
+
+// The bars. Their numbers are stored.
+const (
+	// BarsNone is that of a drop, since the next dataset of its name may be loaded with the same samples.
+	BarsNone Bar = iota
+	BarsMatching
+	// BarsUnknown follows BarsMatching once the condition has had to be erased.
+	BarsUnknown
+	BarsAll
+)
+
+// changeProtection gives change a copy, whose slices it must not change in place.
+func (d *Dataset) changeProtection(change func(*protection)) {
+	p := *cmp.Or(d.protection, &protection{})
+	change(&p)
+	d.protection = &p
+}
+
+// RecentRemovals returns Removals.Recent.
+func (d *Dataset) RecentRemovals() []RecentRemoval {
+	if d.protection == nil {
+		return nil
+	}
+	return d.protection.Recent
+}
+
+func (d *Dataset) takesSamples() bool {
+	return d.protection != nil && d.protection.TakesSamples || d.HasSamples()
+}
+
+// protectDelete comes before the delete has taken any block.
+func (c *Catalog) protectDelete(d *Dataset, r *Delete) {
+	if !r.Protects && d.protection == nil {
+		return
+	}
+	d.changeProtection(func(p *protection) { p.lastDelete = max(p.lastDelete, cmp.Or(r.Origin, c.Position)) })
+	switch {
+	case r.Origin != 0 || r.Repeat || !d.takesSamples(): // A repeat spares all that is saved since its rollback.
+	case r.DropVersion != 0:
+		c.addRemoval(d, RecentRemoval{Bars: BarsNone}, r.Call.Latest)
+		d.changeProtection(func(p *protection) { p.TakesSamples, p.Keys = false, nil })
+	case r.Covers == Always:
+		c.addRemoval(d, RecentRemoval{Bars: BarsAll}, r.Call.Latest)
+	default:
+		c.addRemoval(d, RecentRemoval{Bars: BarsMatching, Where: r.Where, Meaning: r.Meaning}, r.Call.Latest)
+	}
+}
+
+// protectReplacement comes before the replacement has taken any block.
+func (c *Catalog) protectReplacement(d *Dataset, r *Replacement) {
+	switch {
+	case !r.Protects && d.protection == nil:
+	case d.takesSamples():
+		c.addRemoval(d, RecentRemoval{Bars: BarsAll}, r.Call.Latest)
+	case d.Span > 1: // The other shards' tombstones age only while the home finds that all shards serve.
+		c.addRemoval(d, RecentRemoval{Bars: BarsNone}, r.Call.Latest)
+	}
+}
+
+// addRemoval goes by the call's arrival too, since the stamp may trail. One that takes all makes the earlier ones needless.
+func (c *Catalog) addRemoval(d *Dataset, r RecentRemoval, arrival logtypes.Time) {
+	r.Position, r.Time = c.Position, max(c.Time, arrival)
+	if r.Bars != BarsMatching {
+		c.endRemovals(d, Always.To)
+	}
+	d.changeProtection(func(p *protection) { p.Recent = append(slices.Clip(p.Recent), r) })
+}
+
+// ErasureDue returns when a removal's condition must leave the state, for the later steps to meet erase_within.
+func (d *Dataset) ErasureDue(r RecentRemoval) logtypes.Time {
+	if r.Bars != BarsMatching {
+		return Always.To
+	}
+	return r.Time.Add(d.Settings.ErasureBound() / 4)
+}
+
+// endRemovals drops those from before a time, and erases the conditions that are due. It reports whether there were any.
+func (c *Catalog) endRemovals(d *Dataset, before logtypes.Time) (changed bool) {
+	var kept []RecentRemoval
+	for _, r := range d.RecentRemovals() {
+		hasEnded, isDue := r.Time < before, d.ErasureDue(r) <= c.Time
+		if r.Bars == BarsMatching && (hasEnded || isDue) {
+			c.noteTextDropped()
+			r = RecentRemoval{Position: r.Position, Time: r.Time, Bars: BarsUnknown}
+		}
+		if !hasEnded {
+			kept = append(kept, r)
+		}
+		changed = changed || hasEnded || isDue
+	}
+	if changed {
+		d.changeProtection(func(p *protection) { p.Recent = kept })
+	}
+	return changed
+}
+
+// removalBytes is about what the conditions of recent removals take up in the state.
+func (d *Dataset) removalBytes() (bytes uint64) {
+	for _, r := range d.RecentRemovals() {
+		bytes += (&Predicate{Where: r.Where, Meaning: r.Meaning}).Bytes()
+	}
+	return bytes
+}
+
+func (d *Dataset) sampleKeyBytes() int {
+	const perKey = 20
+	if d.protection == nil {
+		return 0
+	}
+	return perKey * len(d.protection.Keys)
+}
+
+// Screened says that a block of samples has none that the home's Removals barred.
+type Screened struct {
+	// Through is the home's position then, and Version that of its settings. A later
+	// version may be a replacement's, or have brought this shard into the dataset after a delete.
+	Through logtypes.Position
+	Version uint64
+}
+
+func (d *Dataset) isScreened(r *Data) bool {
+	switch s := r.Screened; {
+	case !r.Block.IsSamples():
+		return true
+	case s == nil:
+		return d.protection == nil
+	default:
+		return d.Settings.Version <= s.Version && (d.protection == nil || d.protection.lastDelete <= s.Through)
+	}
+}
+
+// NoteSamples tells a home that a dataset is about to take samples, under the keys with some hashes.
+//
+// Outcomes: Applied, Stale.
+type NoteSamples struct {
+	Dataset   DatasetID
+	Keys      []uint64
+	KeyWindow time.Duration
+	// Version is that of the settings. A later one may be another incarnation's.
+	Version uint64
+}
+
+func (r *NoteSamples) apply(c *Catalog) Verdict {
+	d := c.lookup(r.Dataset)
+	if !c.isHome(r.Dataset) || r.Version != d.Settings.Version {
+		return void(Stale)
+	}
+	d.changeProtection(func(p *protection) {
+		p.TakesSamples = true
+		for _, hash := range r.Keys {
+			if p.Lacks(hash) {
+				p.Keys = append(slices.Clip(p.Keys), SampleKey{hash, c.Position})
+			}
+		}
+	})
+	c.KeyWindow = r.KeyWindow // The home may never take a batch itself.
+	return c.commit(r.Dataset, d)
+}
+
+// FirstUse returns a key's SampleKey.First, or zero.
+func (r *Removals) FirstUse(hash uint64) logtypes.Position {
+	if i := slices.IndexFunc(r.Keys, func(k SampleKey) bool { return k.Hash == hash }); i >= 0 {
+		return r.Keys[i].First
+	}
+	return 0
+}
+
+// Lacks reports whether a NoteSamples would add a key. No key is ever forgotten, since it would then look new.
+func (r *Removals) Lacks(hash uint64) bool {
+	return len(r.Keys) < MaxSampleKeys && r.FirstUse(hash) == 0
+}
+
+// AskRecentRemovals asks a home what a block of samples must be screened against.
+type AskRecentRemovals struct {
+	Dataset   DatasetID
+	KeyWindow time.Duration
+
+	Removals
+	// Version is as in Screened, and Horizon as in AskForgotten.
+	Version uint64
+	Horizon logtypes.Time
+}
+
+func (q *AskRecentRemovals) answer(m *Machine) {
+	d := m.catalog.lookup(q.Dataset)
+	q.Removals, q.Version = cmp.Or(d.protection, &protection{}).Removals, d.Settings.Version
+	q.Horizon = m.horizon(cmp.Or(m.memories[q.Dataset], &memory{}), q.KeyWindow)
+}
+
+func (q *AskRecentRemovals) ask(c *codec.Codec) {
+	q.Dataset.code(c)
+	codec.Signed(c, &q.KeyWindow)
+}
+
+func (q *AskRecentRemovals) reply(c *codec.Codec) {
+	q.Removals.code(c)
+	codec.Number(c, &q.Version)
+	codec.Signed(c, &q.Horizon)
+}
+
+func (r *NoteSamples) code(c *codec.Codec) {
+	r.Dataset.code(c)
+	codec.List(c, &r.Keys, codec.Number)
+	codec.Signed(c, &r.KeyWindow)
+	codec.Number(c, &r.Version)
+	c.Require(r.KeyWindow > 0)
+}
+
+func (r *Removals) code(c *codec.Codec) {
+	c.Flag(&r.TakesSamples)
+	codec.List(c, &r.Recent, func(c *codec.Codec, r *RecentRemoval) {
+		codec.Number(c, &r.Position)
+		codec.Signed(c, &r.Time)
+		codec.Number(c, &r.Bars)
+		c.Require(r.Bars <= BarsAll)
+		c.Text(&r.Where)
+		r.Meaning.code(c)
+	})
+	codec.List(c, &r.Keys, func(c *codec.Codec, k *SampleKey) {
+		codec.Number(c, &k.Hash)
+		codec.Number(c, &k.First)
+	})
+}
+
+func (d *Dataset) protectionSection() codec.Section {
+	return codec.Optional(tagProtection, d.protection != nil, func(c *codec.Codec) {
+		p := codec.Pointee(c, &d.protection)
+		codec.Number(c, &p.lastDelete)
+		p.Removals.code(c)
+	})
+}
+
+func (r *Data) screenedSection() codec.Section {
+	return codec.Optional(tagProtection, r.Screened != nil, func(c *codec.Codec) {
+		s := codec.Pointee(c, &r.Screened)
+		codec.Number(c, &s.Through)
+		codec.Number(c, &s.Version)
+	})
+}

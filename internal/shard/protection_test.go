@@ -1,0 +1,80 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lanternwatch/shardlog/test/fixture"
+)
+
+func TestStoredHistoryOfProtection(t *testing.T) {
+	h, id := newStoredHistory(t), DatasetID{Tenant: 7, Name: "metrics"}
+	home := h.layout.Home(id)
+	save := func(n byte, want Outcome, s *Screened) {
+		t.Helper()
+		u := h.upload(n, 0, time.Second)
+		u.Series = 1
+		h.add(home, want, &Data{Dataset: id, Batches: []Batch{{}}, Block: u, KeyWindow: time.Hour, Screened: s})
+	}
+	wantBars := func(want ...Bar) {
+		t.Helper()
+		got := h.machines[home].catalog.lookup(id).RecentRemovals()
+		for i, r := range got {
+			if len(got) == len(want) && (r.Bars != want[i] || (r.Where != "") != (r.Bars == BarsMatching)) {
+				want = nil
+			}
+		}
+		if len(got) != len(want) {
+			t.Fatalf("the removals are %+v", got)
+		}
+	}
+
+	// An earlier build's delete leaves nothing, and asks for no screen.
+	save(1, Applied, nil)
+	h.add(home, Applied, &Delete{Dataset: id, Where: "x", Key: Key{1}, KeyWindow: time.Hour, Meaning: Meaning{Dialect: 1}})
+	save(2, Applied, nil)
+	wantBars()
+
+	h.add(home, Applied, &NoteSamples{Dataset: id, Keys: []uint64{5, 5, 6}, KeyWindow: time.Hour})
+	screen := &Screened{Through: h.last}
+	save(3, Stale, nil)
+	save(4, Applied, screen)
+	h.add(home, Applied, &Delete{Dataset: id, Where: "y", Key: Key{2}, KeyWindow: time.Hour, Meaning: Meaning{Dialect: 1}, Protects: true})
+	save(5, Stale, screen)
+	screen = &Screened{Through: h.last}
+	save(6, Applied, screen)
+	h.add(home, Applied, &Configure{Dataset: id, Settings: Settings{Version: 1, Requested: 1, EraseWithin: MinEraseWithin}, Width: 1})
+	save(7, Stale, screen)
+	wantBars(BarsMatching)
+	h.pinState("protection", home)
+
+	// The condition goes in time for its erasure, and the removal only with its key window.
+	h.add(home, Stale, &EndTombstones{id, start})
+	h.now = h.now.Add(MinEraseWithin / 4)
+	h.add(home, Applied, &EndTombstones{id, start})
+	wantBars(BarsUnknown)
+	h.add(home, Applied, &EndTombstones{id, h.now})
+	wantBars()
+	fixture.Lines(t, "protection.history", h.lines)
+}
+
+// WRI9.
+func TestAnExpiryEndsNoDeletesProtection(t *testing.T) {
+	h, id := newStoredHistory(t), DatasetID{Tenant: 7, Name: "requests"}
+	home := h.layout.Home(id)
+	add := func(n byte) Upload {
+		u := h.upload(n, -3*time.Hour, -2*time.Hour)
+		h.add(home, Applied, &Data{Dataset: id, Batches: []Batch{{}}, Block: u, KeyWindow: window, HasIDs: true})
+		return u
+	}
+	before := add(1)
+	h.add(home, Applied, &Delete{Dataset: id, Where: "x", Key: Key{1}, KeyWindow: window, Meaning: Meaning{Dialect: 1}, Protects: true})
+	deleted := h.now
+	add(2)
+	h.add(home, Applied, &Configure{Dataset: id, Settings: Settings{Version: 1, Requested: 1, Retention: time.Hour}, Width: 1})
+	h.add(home, Applied, &Expire{Dataset: id, KeepFields: true})
+	d := h.machines[home].catalog.lookup(id)
+	if kept := d.Tombstones(); len(d.Blocks) > 0 || len(kept) != 1 || kept[0].Blob != before.Blob || kept[0].Deleted != deleted {
+		t.Errorf("%d blocks are left, and these tombstones: %+v", len(d.Blocks), kept)
+	}
+}

@@ -1,0 +1,214 @@
+package writer
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/version"
+	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/clock"
+	"github.com/lanternwatch/shardlog/internal/engine"
+	"github.com/lanternwatch/shardlog/internal/shard"
+)
+
+// This file is the stage of Save that keeps removed samples gone: see shard/protection.go.
+
+// heldMargin allows for the error in two nodes' agreed time, so that a try which follows a removal's reply is not taken for a held one.
+const heldMargin = 100 * time.Millisecond
+
+var errConditionErased = apierr.New(apierr.Unavailable, "some of the samples are dated before a delete of the last key window, whose condition erase_within has had erased: "+
+	"send them again after that window, or under a new Idempotency-Key")
+
+// RemovedSamples refuses a block that has samples which a delete or a replacement has taken within the key window.
+type RemovedSamples struct{ Rows engine.RowSet }
+
+func (*RemovedSamples) Error() string { return "some of the samples have just been deleted" }
+
+func isRemovedSamples(err error) bool {
+	_, is := errors.AsType[*RemovedSamples](err)
+	return is
+}
+
+// Protects reports whether the cluster's version allows what shard/protection.go has.
+func (c *Client) Protects() bool { return c.ClusterVersion() >= version.V5 }
+
+// A sampleScreen is the home's answer at a position. It never changes.
+type sampleScreen struct {
+	shard.AskRecentRemovals
+	at logtypes.Position
+	// criteria has that of each removal which has a condition, by position. It is parsed when it is first needed.
+	criteria map[logtypes.Position]func() (*engine.Criterion, error)
+}
+
+// screenSamples gives a record of samples its Screened, unless it returns a refusal or the batches that were held across a removal.
+//
+// It goes by the screen that it has, since the shard voids a record whose screen lacks a removal. Only a match needs a fresh one.
+func (c *Client) screenSamples(ctx context.Context, id shard.DatasetID, b *Block, record *shard.Data) (conflicts []shard.Conflict, err error) {
+	if !b.Upload.IsSamples() || !c.Protects() {
+		return nil, nil
+	}
+	s := c.knowledge(id).samples.Load()
+	if s != nil && s.noteFor(b) == nil {
+		conflicts, err = c.applyScreen(ctx, s, b)
+		if conflicts == nil && err == nil {
+			record.Screened = &shard.Screened{Through: s.at, Version: s.Version}
+			return nil, nil
+		}
+	}
+	for range maxUploads {
+		s, err = c.readSampleScreen(ctx, id, s)
+		if err != nil {
+			return nil, errCannotCheck(err)
+		}
+		note := s.noteFor(b)
+		if note == nil {
+			record.Screened = &shard.Screened{Through: s.at, Version: s.Version}
+			return c.applyScreen(ctx, s, b)
+		}
+		if _, err := c.Append(ctx, c.Layout.Home(id), note); err != nil {
+			return nil, errCannotCheck(err)
+		}
+	}
+	return nil, errCannotCheck(errors.New("the dataset's settings keep changing"))
+}
+
+// readSampleScreen keeps the criteria of an earlier screen, which may be nil.
+func (c *Client) readSampleScreen(ctx context.Context, id shard.DatasetID, earlier *sampleScreen) (_ *sampleScreen, err error) {
+	s := &sampleScreen{criteria: map[logtypes.Position]func() (*engine.Criterion, error){}}
+	s.Dataset, s.KeyWindow = id, c.KeyWindow
+	s.at, err = shard.Ask(ctx, c.Log, c.Layout.Home(id), &s.AskRecentRemovals)
+	if err != nil {
+		return nil, err
+	}
+	horizon := deleteHorizon(s.Horizon, c.KeyWindow)
+	s.Recent = slices.DeleteFunc(s.Recent, func(r shard.RecentRemoval) bool { return r.Time < horizon })
+	for _, r := range s.Recent {
+		if earlier != nil && earlier.criteria[r.Position] != nil {
+			s.criteria[r.Position] = earlier.criteria[r.Position]
+		} else if r.Bars == shard.BarsMatching {
+			s.criteria[r.Position] = sync.OnceValues(func() (*engine.Criterion, error) {
+				var one screen
+				if err := one.add(shard.Predicate{Position: r.Position, Where: r.Where, Meaning: r.Meaning}); err != nil {
+					return nil, err
+				}
+				return one.criteria[0], nil
+			})
+		}
+	}
+	c.knowledge(id).samples.Store(s)
+	return s, nil
+}
+
+func hashOfSampleKey(key string) uint64 {
+	hash := shard.KeyOf(key)
+	return binary.LittleEndian.Uint64(hash[:])
+}
+
+// noteFor returns what the home must hear before a block is saved, or nil.
+func (s *sampleScreen) noteFor(b *Block) *shard.NoteSamples {
+	var keys []uint64
+	for _, key := range b.SampleKeys {
+		if key != "" && clock.KeyTime(key) == 0 && s.Lacks(hashOfSampleKey(key)) {
+			keys = append(keys, hashOfSampleKey(key))
+		}
+	}
+	if s.TakesSamples && keys == nil {
+		return nil
+	}
+	return &shard.NoteSamples{Dataset: s.Dataset, Keys: keys, KeyWindow: s.KeyWindow, Version: s.Version}
+}
+
+// isUnderNewKeys reports whether all of a block's batches have keys from after a removal.
+func (s *sampleScreen) isUnderNewKeys(b *Block, r shard.RecentRemoval) bool {
+	return len(b.SampleKeys) > 0 && !slices.ContainsFunc(b.SampleKeys, func(key string) bool {
+		return key == "" || clock.KeyTime(key) <= r.Time && s.FirstUse(hashOfSampleKey(key)) <= r.Position
+	})
+}
+
+// heldAcross returns the batches that arrived before a removal. Their senders may have had them saved by other tries, which it took.
+func heldAcross(b *Block, r shard.RecentRemoval) (held []shard.Conflict) {
+	for i, batch := range b.Batches {
+		if batch.Date.Earliest != 0 && batch.Date.Earliest.Add(clock.UnnoticedStall+heldMargin) < r.Time {
+			held = append(held, shard.Conflict{Batch: uint32(i), Clash: shard.Outlived})
+		}
+	}
+	return held
+}
+
+// applyScreen refuses the samples that a removal bars. It voids a try that was held across one which may have taken any other of its samples.
+func (c *Client) applyScreen(ctx context.Context, s *sampleScreen, b *Block) (held []shard.Conflict, err error) {
+	var removals []shard.RecentRemoval
+	for _, r := range s.Recent {
+		held = heldAcross(b, r)
+		mayBar := b.Upload.MinTime <= r.Time && r.Bars != shard.BarsNone && !s.isUnderNewKeys(b, r)
+		switch {
+		case held != nil && r.Bars != shard.BarsMatching:
+			return held, nil
+		case mayBar && r.Bars == shard.BarsUnknown:
+			return nil, errConditionErased
+		case mayBar || held != nil:
+			removals = append(removals, r)
+		}
+	}
+	if removals == nil {
+		return nil, nil
+	}
+	var barred engine.RowSet
+	err = c.Planning(ctx, s.Dataset.Tenant, func() error {
+		barred, held, err = s.search(ctx, b, removals)
+		return err
+	})
+	if err == nil && held == nil && barred.Count() > 0 {
+		err = &RemovedSamples{barred}
+	}
+	return held, err
+}
+
+func (s *sampleScreen) search(ctx context.Context, b *Block, removals []shard.RecentRemoval) (barred engine.RowSet, held []shard.Conflict, _ error) {
+	header, err := block.ReadHeader(b.Bytes)
+	if err != nil {
+		return nil, nil, err
+	}
+	samples := engine.Block{Header: header, Columns: wholeBlock{header, b.Bytes, map[int]*block.Column{}}}
+	times, err := samples.Columns.Column(block.TimeColumn)
+	if err != nil {
+		return nil, nil, err
+	}
+	barred = barred.Clone(header.Rows)
+	for _, r := range removals {
+		rows, err := s.matching(ctx, samples, r)
+		if err != nil {
+			return nil, nil, err
+		}
+		matched, isNew := len(rows), s.isUnderNewKeys(b, r)
+		rows = slices.DeleteFunc(rows, func(row uint32) bool { return isNew || times.Int(int(row)) > int64(r.Time) })
+		if held := heldAcross(b, r); held != nil && len(rows) < matched {
+			return nil, held, nil
+		}
+		barred.Add(nil, rows)
+	}
+	return barred, nil, nil
+}
+
+// matching returns the rows that a removal would have taken, whatever their times.
+func (s *sampleScreen) matching(ctx context.Context, samples engine.Block, r shard.RecentRemoval) ([]uint32, error) {
+	if r.Bars == shard.BarsAll {
+		rows := make([]uint32, samples.Header.Rows)
+		for i := range rows {
+			rows[i] = uint32(i)
+		}
+		return rows, nil
+	}
+	criterion, err := s.criteria[r.Position]()
+	if err != nil {
+		return nil, err
+	}
+	found, err := engine.Search(ctx, samples, []*engine.Criterion{criterion})
+	return slices.Concat(found...), err
+}
