@@ -56,6 +56,8 @@ type events struct {
 	plan    *sql.Plan
 	needed  int
 	byTime  timeOrder
+	// grain is how finely the plan tells events' times apart.
+	grain sql.Grid
 	// orderKeys is the plan's keys that ORDER BY reads.
 	orderKeys []int
 
@@ -79,11 +81,15 @@ func newEvents(p *Partial) *events {
 	for _, key := range plan.OrderBy {
 		e.orderKeys = append(e.orderKeys, key.Expr.Slots...)
 	}
+	e.grain.Width = 1
+	if slices.ContainsFunc(plan.Keys, (*sql.Expr).IsShownTime) {
+		e.grain.Width = sql.Microsecond
+	}
 	slices.Sort(e.orderKeys)
 	e.orderKeys = slices.Compact(e.orderKeys)
 	if len(plan.OrderBy) > 0 {
 		switch first := plan.OrderBy[0]; {
-		case first.Expr.Op != sql.OpSlot || !plan.Keys[first.Expr.Slot].IsTime() || plan.Ordering.SeesAll:
+		case first.Expr.Op != sql.OpSlot || !plan.Keys[first.Expr.Slot].IsTime() && !plan.Keys[first.Expr.Slot].IsShownTime() || plan.Ordering.SeesAll:
 			e.byTime = notByTime
 		case !first.Desc:
 			e.byTime = oldestFirst
@@ -106,14 +112,14 @@ func (e *events) reset() {
 }
 
 func (e *events) wanted() sql.Range {
-	r := sql.AllTime
+	r, tied := sql.AllTime, e.grain.Floor(e.threshold.time)
 	switch {
 	case e.needed == 0:
 		return sql.NoTime
 	case e.hasThreshold && e.byTime == newestFirst:
-		r.Min = e.threshold.time
+		r.Min = tied
 	case e.hasThreshold && e.byTime == oldestFirst:
-		r.Max = e.threshold.time
+		r.Max = tied + e.grain.Width - 1
 	}
 	return r
 }
@@ -234,6 +240,9 @@ func (e *events) offerRows(s *vector.Scanner, rows vector.Selection) bool {
 		}
 		for _, key := range e.orderKeys {
 			e.keys[key] = s.Eval(e.plan.Keys[key], r)
+		}
+		if e.plan.Distinct {
+			t = e.grain.Floor(t)
 		}
 		e.offer(event{time: t, row: row}, &s.Warnings)
 		if s.Err != nil || e.partial.env.Err != nil {

@@ -76,9 +76,6 @@ func (c clause) expr(node *pg.Node) *pg.Node {
 		if n.AExpr.Lexpr.GetRowExpr() != nil {
 			return c.rowComparison(n.AExpr)
 		}
-		if shown := c.timesAsShown(n.AExpr); shown != nil {
-			return shown
-		}
 		if edited := c.editedObject(n.AExpr); edited != nil {
 			return edited
 		}
@@ -181,26 +178,6 @@ func (c clause) aggregate(name string, node *pg.Node) *pg.Node {
 	return s.intern(&s.q.aggregates, bound, func() *variable { return c.variableLike(c.describe(bound), bound) })
 }
 
-// timesAsShown binds a comparison between two columns of times, one of which is from a list, with sql.MicrosecondTimes.
-// Such times have been read back, as constants have. It returns nil for any other expression.
-func (c clause) timesAsShown(e *pg.A_Expr) *pg.Node {
-	symbol := parse.LastName(e.Name)
-	if !c.Options.Has(sql.MicrosecondTimes) || e.Kind != pg.A_Expr_Kind_AEXPR_OP || e.Lexpr.GetColumnRef() == nil || e.Rexpr.GetColumnRef() == nil ||
-		!slices.Contains(sql.Symbols[sql.OpEq:sql.OpGe+1], symbol) {
-		return nil
-	}
-	sides := []*pg.Node{c.expr(e.Lexpr), c.expr(e.Rexpr)}
-	isListed := func(side *pg.Node) bool { return c.variableOf(side) != nil && c.variableOf(side).isListed }
-	isOther := func(side *pg.Node) bool {
-		return c.typed(side).Type != value.TypeTime || c.typed(side).Declared.Kind == sql.Date
-	}
-	if isListed(sides[0]) == isListed(sides[1]) || slices.ContainsFunc(sides, isOther) {
-		return nil
-	}
-	unit := pg.MakeAConstStrNode("microsecond", 0)
-	return operatorNode(symbol, functionNode("date_trunc", unit, sides[0]), functionNode("date_trunc", unit, sides[1]))
-}
-
 // wholeRow returns the relation that t.* stands for, or a bare t that is no column, and the scope that has it. Otherwise it returns nil.
 func (c clause) wholeRow(node *pg.Node) (*relation, *parse.Scope) {
 	name := c.names.Name(node.GetColumnRef())
@@ -278,6 +255,9 @@ func (b *binder) rowKey(columns []*pg.Node, distinct bool) *pg.Node {
 	for _, column := range columns {
 		if distinct && b.typed(column).HasSpellings() {
 			column = functionNode(bind.CanonicalFunction, column)
+		}
+		if distinct && b.Options.Has(sql.MicrosecondTimes) && b.typed(column).Type == value.TypeTime { // Its text would have the nanoseconds.
+			column = functionNode("date_trunc", pg.MakeAConstStrNode("microsecond", 0), column)
 		}
 		text := castNode(column, "text")
 		parts = append(parts, functionNode("typeof", column), functionNode("length", text), pg.MakeAConstStrNode(":", 0), text, pg.MakeAConstStrNode(",", 0))

@@ -160,7 +160,6 @@ func (b *binder) values(lists []*pg.Node, outer *parse.Scope) (*valuesSource, []
 			source.rows[j][i] = node
 		}
 		v := b.variableLike("column"+strconv.Itoa(i+1), column...)
-		v.isListed = true
 		source.vars, columns = append(source.vars, v), append(columns, entry{name: v.name, node: v.node})
 	}
 	return source, columns

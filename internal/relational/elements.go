@@ -62,7 +62,6 @@ func unnest(b *binder, name string, args []*pg.Node) *setCall {
 	array := functionNode("array_cat", args[0], nullNode()) // which reads a field or a literal as an array
 	first := &pg.A_Indirection{Arg: array, Indirection: []*pg.Node{{Node: &pg.Node_AIndices{AIndices: &pg.A_Indices{Uidx: intNode(1)}}}}}
 	v := b.variableLike(name, &pg.Node{Node: &pg.Node_AIndirection{AIndirection: first}})
-	v.isListed = true
 	return b.elementsOf(name, array, v, b.typed(array).Declared.ElementValue)
 }
 

@@ -19,8 +19,6 @@ type variable struct {
 	like []*sql.Expr
 	// count says that its values are counts or ranks.
 	count bool
-	// isListed says that it is a column of VALUES or of unnest, which is how a client sends a list.
-	isListed bool
 	// namesProcedure is as in catalog.Column.
 	namesProcedure bool
 

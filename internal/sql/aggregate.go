@@ -25,7 +25,7 @@ func (a *Agg) FirstByTime() (time *Expr, sign int64) {
 		first = first.Args[0]
 	}
 	// A constant key that came before would have been folded into Args[0], and changes no order.
-	if !first.IsCall("sort_key") || !first.Args[1].IsTime() {
+	if !first.IsCall("sort_key") || !first.Args[1].IsTime() && !first.Args[1].IsShownTime() {
 		return nil, 0
 	}
 	if SortOrder(first.Args[2].Value.Int())&SortDescending != 0 {
@@ -35,7 +35,7 @@ func (a *Agg) FirstByTime() (time *Expr, sign int64) {
 }
 
 func onlyPacks(e *Expr) bool {
-	packs := e.Op == OpCoalesce || e.IsCall("entry") || e.IsCall("sort_key") || e.IsCall("to_json")
+	packs := e.Op == OpCoalesce || e.IsCall("entry") || e.IsCall("sort_key") || e.IsCall("to_json") || e.IsShownTime()
 	return len(e.Args) == 0 || packs && !slices.ContainsFunc(e.Args, func(arg *Expr) bool { return !onlyPacks(arg) })
 }
 

@@ -103,6 +103,9 @@ type Expr struct {
 // IsTime reports whether e is just the event's time.
 func (e *Expr) IsTime() bool { return e.Op == OpSlot && e.Name == TimeField }
 
+// IsShownTime reports whether e is the event's time, cut to microseconds.
+func (e *Expr) IsShownTime() bool { return e.IsCall(ToMicrosecond) && e.Args[0].IsTime() }
+
 // Field returns the field whose values e passes on unchanged, as a key, min, max
 // or percentile_disc of that field does, or "" if there is none.
 func (e *Expr) Field() string {

@@ -15,7 +15,7 @@ const optionMark = "\x00option "
 
 // The options that apply to a whole statement.
 const (
-	// MicrosecondTimes has a time of whole microseconds compare equal to any within that microsecond.
+	// MicrosecondTimes has times compared, sorted and grouped by their microseconds.
 	// It is set on the PostgreSQL port, which shows no finer digits.
 	MicrosecondTimes = optionMark + "microseconds"
 	// AnyObjects has IS NULL, count and typeof look for an object in every field.

@@ -96,3 +96,6 @@ var EventTimes = Range{0, 106651*value.Day - 1}
 
 // Microsecond is the precision of PostgreSQL's times, in nanoseconds.
 const Microsecond = 1000
+
+// ToMicrosecond names the call that cuts a time to that.
+const ToMicrosecond = "to_microsecond"

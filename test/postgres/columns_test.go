@@ -34,7 +34,8 @@ func (f fixture) typedArraysAndIntervals(t *testing.T) {
 		wantCell(t, list("code"), pgtype.TextArrayOID, "{200,200}")
 	}
 	wantCell(t, c.inText("SELECT age(timestamptz '2027-02-03Z', timestamptz '2025-01-01Z')"), pgtype.IntervalOID, "2 years 1 mon 2 days")
-	wantCell(t, c.inText("SELECT min(time) - max(time) FROM requests"), pgtype.IntervalOID, "-00:05:49.876543")
+	wantCell(t, c.inText("SELECT min(time) - max(time) FROM requests"), pgtype.IntervalOID, "-00:05:49.876544") // between the times as shown
+	wantCell(t, c.inText("SELECT timestamptz '2026-01-01 00:00:10.123456789Z' - timestamptz '2026-01-01 00:06:00Z'"), pgtype.IntervalOID, "-00:05:49.876543")
 
 	f.send(t, "flags", `{"time":1,"on":true}`)
 	const flags = `SELECT array_agg("on" ORDER BY time) FROM flags`

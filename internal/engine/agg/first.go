@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"github.com/lanternwatch/shardlog/internal/engine/vector"
+	"github.com/lanternwatch/shardlog/internal/sql"
 )
 
 // firstByTime is the minimum behind first(x, time) and last(x, time). Packing an
@@ -13,7 +14,7 @@ type firstByTime struct {
 	*feeder
 	timeSlot []int
 	sign     int64   // 1 if the earliest row wins, and -1 if the latest does
-	best     []int64 // each group's least time, times sign, among the rows that were scanned
+	best     []int64 // each group's least microsecond, times sign, among the rows that were scanned
 }
 
 func (a *firstByTime) Grow(n int) {
@@ -37,12 +38,12 @@ func (a *firstByTime) Add(s *vector.Scanner, rows vector.Selection, groupOf *vec
 	times, groups := s.IntsOf(s.Locate(s.Time, rows)), s.GroupsOf(groupOf, rows)
 	for i, t := range times {
 		best := &a.best[vector.GroupAt(groups, i)]
-		*best = min(*best, a.sign*t)
+		*best = min(*best, a.sign*(t/sql.Microsecond))
 	}
 	candidates, n := s.Buffer(), 0
 	for i, t := range times {
 		candidates[n%vector.ChunkRows] = rows[i]
-		n += vector.OneIf(a.sign*t == a.best[vector.GroupAt(groups, i)])
+		n += vector.OneIf(a.sign*(t/sql.Microsecond) == a.best[vector.GroupAt(groups, i)])
 	}
 	if n > 0 {
 		a.feeder.Add(s, candidates[:n], groupOf)

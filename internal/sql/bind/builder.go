@@ -40,6 +40,7 @@ type builder struct {
 
 	paths   map[*sql.Expr]fieldPath // where the JSON that is read from fields lies
 	items   map[*sql.Expr]*sql.Expr // what each array_agg collects
+	shown   map[*sql.Expr]*sql.Expr // what Shown has made of each
 	objects map[string]bool         // the fields that are read as JSON
 
 	// weight, if set, gives how many times an event counts. Weighted is set once an aggregate has used it.

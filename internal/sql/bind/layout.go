@@ -109,6 +109,9 @@ func (b *builder) OverRows(e *sql.Expr, plan *sql.Plan, over map[*sql.Expr]*sql.
 	case e.Op == sql.OpAggregate:
 		made = sql.Expr{Op: sql.OpSlot, Type: e.Type, Declared: e.Declared, Slot: len(plan.Keys) + len(plan.Aggs), Source: e.Agg, ByBytes: e.ByBytes}
 		plan.Aggs = append(plan.Aggs, e.Agg)
+		if b.options.Has(sql.MicrosecondTimes) && picksExactTime(e.Agg) {
+			made = cutTime(new(made))
+		}
 	default:
 		made.Args = make([]*sql.Expr, len(e.Args))
 		for i, arg := range e.Args {

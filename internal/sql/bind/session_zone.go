@@ -38,7 +38,7 @@ func mayBeInstant(e *sql.Expr) bool {
 var zonelessCalls = []string{
 	"extract_epoch", "epoch_bucket", "extract_second", "extract_millisecond", "extract_microsecond", "date_bin", "date_bin_any", "round_seconds",
 	"to_local", "as_time", "greatest", "least", "not_distinct", "typeof", "sort_key", "entry",
-	"to_microsecond", "local_bucket",
+	sql.ToMicrosecond, "local_bucket",
 }
 
 // noteZoneOf is told of every operator, before its constants are folded.

@@ -8,8 +8,76 @@ import (
 	"github.com/lanternwatch/shardlog/internal/sql/functions"
 )
 
-// The PostgreSQL port cuts times to microseconds. A client that sends one back must find its event, so with
-// sql.MicrosecondTimes a constant of whole microseconds is compared with times as they are shown.
+// The PostgreSQL port shows times in microseconds. So with sql.MicrosecondTimes a scan cuts each time where it reads it, and whatever
+// compares, sorts or groups times sees only those. A comparison with a constant needs no cut, since it can move the constant instead.
+
+// Shown returns an expression of a scan, which may be nil, with its times cut.
+func (b *builder) Shown(e *sql.Expr) *sql.Expr {
+	if e == nil || !b.options.Has(sql.MicrosecondTimes) {
+		return e
+	}
+	shown := b.shown[e]
+	if shown == nil {
+		shown = b.withShownArgs(e)
+		if isSourceOfTimes(e) {
+			shown = b.intern(cutTime(shown))
+		}
+		if b.shown == nil {
+			b.shown = map[*sql.Expr]*sql.Expr{}
+		}
+		b.shown[e] = shown
+	}
+	return shown
+}
+
+// ShowAggregate cuts the times that an aggregate reads. OverRows cuts the least or the greatest of them instead.
+func (b *builder) ShowAggregate(agg *sql.Agg) {
+	if agg.Arg != nil && picksExactTime(agg) {
+		agg.Arg = b.withShownArgs(agg.Arg)
+	} else {
+		agg.Arg = b.Shown(agg.Arg)
+	}
+	agg.Filter = b.Shown(agg.Filter)
+}
+
+func picksExactTime(agg *sql.Agg) bool {
+	return (agg.Func == sql.AggMin || agg.Func == sql.AggMax) && agg.Arg.IsTime()
+}
+
+func cutTime(e *sql.Expr) sql.Expr {
+	return sql.Expr{Op: sql.OpCall, Name: sql.ToMicrosecond, Type: tTime, Declared: e.Declared, Fn: functions.ToMicrosecond, Args: []*sql.Expr{e}}
+}
+
+// isSourceOfTimes reports whether e is an event's time, or makes a time of something else.
+func isSourceOfTimes(e *sql.Expr) bool {
+	return mayHideDigits(e) && !slices.ContainsFunc(e.Args, func(arg *sql.Expr) bool { return arg.Type == tTime && !arg.IsConst() })
+}
+
+func (b *builder) withShownArgs(e *sql.Expr) *sql.Expr {
+	if grid, ok := e.Grid(); len(e.Args) == 0 || ok && grid.Width%sql.Microsecond == 0 && grid.Origin%sql.Microsecond == 0 {
+		return e
+	}
+	made := *e
+	made.Args = slices.Clone(e.Args)
+	for i, arg := range e.Args {
+		if i == 0 && takesExactTime(e) && isSourceOfTimes(arg) {
+			made.Args[i] = b.withShownArgs(arg)
+		} else {
+			made.Args[i] = b.Shown(arg)
+		}
+	}
+	if slices.Equal(made.Args, e.Args) {
+		return e
+	}
+	return b.intern(made)
+}
+
+// takesExactTime reports whether e needs its first argument uncut: to write it as text, to cut it, or to compare it with constants.
+func takesExactTime(e *sql.Expr) bool {
+	compares := e.Op == sql.OpIn || e.Op >= sql.OpEq && e.Op <= sql.OpGe || e.Fn == sql.NotDistinct
+	return e.IsCall("to_string") || e.IsCall("timestamp_to_text") || e.Fn == functions.ToMicrosecond ||
+		compares && !slices.ContainsFunc(e.Args[1:], func(arg *sql.Expr) bool { return !arg.IsConst() })
+}
 
 // ShownSpan returns how many nanoseconds a constant time stands for in a comparison.
 func ShownSpan(options sql.Options, nanos int64) int64 {
@@ -19,39 +87,30 @@ func ShownSpan(options sql.Options, nanos int64) int64 {
 	return 1
 }
 
-// hidesDigits reports whether e may have digits that were cut from the constant which it is compared with.
-func (b *builder) hidesDigits(e, constant *sql.Expr) bool {
-	if e.Type != tTime || e.IsConst() || constant.Value.Kind() != value.KindTime || ShownSpan(b.options, constant.Value.Nanos()) == 1 {
+// mayHideDigits reports whether e may give times that are no whole microseconds.
+func mayHideDigits(e *sql.Expr) bool {
+	if e.Type != tTime || e.IsConst() || e.Declared.Kind == sql.Date || e.Fn == functions.ToMicrosecond {
 		return false
 	}
 	_, isRounded := e.Grid()
-	return !isRounded && e.Declared.Kind != sql.Date && e.Fn != functions.ToMicrosecond
+	return !isRounded
+}
+
+// hidesDigits reports whether e may have digits that were cut from the constant which it is compared with.
+func (b *builder) hidesDigits(e, constant *sql.Expr) bool {
+	return constant.Value.Kind() == value.KindTime && ShownSpan(b.options, constant.Value.Nanos()) > 1 && mayHideDigits(e)
 }
 
 // asShown returns the sides of a comparison. An inequality moves its constant, which keeps a bound on the time a plain one.
 func (b *builder) asShown(op sql.Op, e, constant *sql.Expr) (*sql.Expr, *sql.Expr) {
 	switch {
-	case e.Op == sql.OpSub && e.Type == tInterval:
-		return b.differenceAsShown(e), constant
 	case op == sql.OpLt || op == sql.OpGe || !b.hidesDigits(e, constant):
 		return e, constant
 	case op == sql.OpGt || op == sql.OpLe:
 		last := functions.AddSaturating(constant.Value.Nanos(), sql.Microsecond-1)
 		return e, b.declare(b.constant(value.Time(last)), constant.Declared)
 	}
-	return b.call("to_microsecond", functions.ToMicrosecond, e), constant
-}
-
-// differenceAsShown cuts the time in the difference between a time and a constant that was read back.
-func (b *builder) differenceAsShown(e *sql.Expr) *sql.Expr {
-	for i, arg := range e.Args {
-		if b.hidesDigits(arg, e.Args[1-i]) {
-			args := slices.Clone(e.Args)
-			args[i] = b.call("to_microsecond", functions.ToMicrosecond, arg)
-			return b.operator(sql.Expr{Op: e.Op, Type: e.Type, Temporal: e.Temporal, Declared: e.Declared, Args: args})
-		}
-	}
-	return e
+	return b.call(sql.ToMicrosecond, functions.ToMicrosecond, e), constant
 }
 
 // inAsShown makes args[0] IN args[1:], all of which are constants.

@@ -151,7 +151,7 @@ func (t *Binder) Where(node *pg.Node) (sql.Range, *sql.Expr) {
 
 	times := sql.AllTime
 	var rest []*sql.Expr
-	for _, term := range conjuncts(nil, t.withoutNot(condition, false)) {
+	for _, term := range conjuncts(nil, t.withoutNot(t.Shown(condition), false)) {
 		r, exact := t.timesOf(term)
 		times = times.Intersect(r)
 		if !exact {

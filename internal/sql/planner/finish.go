@@ -76,6 +76,10 @@ func (p *planner) finish() *sql.Plan {
 		}
 		*e = p.OverRows(*e, &out, over)
 	}
+	out.Keys = sql.Map(out.Keys, p.Shown)
+	for _, agg := range out.Aggs {
+		p.ShowAggregate(agg)
+	}
 
 	if slices.ContainsFunc(out.Columns, func(c sql.Column) bool { return c.Expr != nil && c.Expr.Declared.HasReals() }) {
 		p.WarnOfText(sql.RealWarning)

@@ -239,6 +239,9 @@ func (p *planner) keepRows() {
 	if out.Distinct && !out.Star {
 		out.Grouped, out.Distinct = true, false
 	}
+	if time := p.Field(sql.TimeField); out.Distinct && p.Shown(time) != time {
+		p.addKey(time) // That tells the scan to cut the time in the * too.
+	}
 	for _, c := range out.Columns {
 		// Grouping by a constant matters: over no events it gives no row.
 		if c.Expr != nil && (!c.Expr.IsConst() || out.Grouped) {
