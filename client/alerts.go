@@ -14,7 +14,7 @@ type Rule struct {
 	// A rule has either SQL or PromQL.
 	SQL    string `json:"sql,omitempty"`
 	PromQL string `json:"promql,omitempty"`
-	// Dataset has the samples that PromQL reads, and is "metrics" by default. QueryOffset evaluates it so long before now.
+	// Dataset has the samples that PromQL reads, and is "metrics" by default. QueryOffset evaluates it so long before now, and is "15s" by default.
 	Dataset     string `json:"dataset,omitempty"`
 	QueryOffset string `json:"query_offset,omitempty" yaml:"query_offset"`
 	// Every is "1m" by default, and For "0s".

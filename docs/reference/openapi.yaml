@@ -880,7 +880,7 @@ components:
         sql: {type: string}
         promql: {type: string}
         dataset: {type: string, description: "What promql reads, by default metrics"}
-        query_offset: {type: string, description: How long before now promql is evaluated}
+        query_offset: {type: string, description: "How long before now promql is evaluated, by default 15s"}
         every: {type: string, default: 1m}
         for: {type: string, default: 0s}
         keep_firing_for: {type: string, description: How long an alert goes on firing once its row has gone}

@@ -40,9 +40,12 @@ type simCluster struct {
 	network  rpctest.Network
 	members  []place.Node
 	nodes    map[string]*simNode
+	starting sync.Mutex
 	audience *audience
 	firing   atomic.Pointer[onlyHosts]
 	running  sync.WaitGroup
+	// events, if set, answers queries in place of firing.
+	events atomic.Pointer[simEvents]
 }
 
 // A simNode is one evaluator, and its ways to the log, to answers and to its peers.
@@ -57,7 +60,9 @@ type simNode struct {
 	logHangs, queriesHang, isCut atomic.Bool
 	// While isApart is set, it reaches the log and no other node.
 	isApart atomic.Bool
-	conns   sync.Map
+	// While isMute is set too, calls to it hang.
+	isMute atomic.Bool
+	conns  sync.Map
 }
 
 func withCluster(t *testing.T, queryNodes int, shards uint32, test func(c *simCluster)) {
@@ -93,13 +98,17 @@ func (c *simCluster) start(name string, configure func(*Config)) *simNode {
 	calls := c.network.Config()
 	dial := calls.Dial
 	calls.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
-		if to := c.nodes[addr]; n.isApart.Load() || to.isApart.Load() {
+		to := c.node(addr)
+		if to.isMute.Load() {
+			<-ctx.Done()
+		}
+		if n.isApart.Load() || to.isApart.Load() {
 			return nil, net.ErrClosed
 		}
 		conn, err := dial(ctx, addr)
 		if err == nil {
 			n.conns.Store(conn, nil)
-			c.nodes[addr].conns.Store(conn, nil)
+			to.conns.Store(conn, nil)
 		}
 		return conn, err
 	}
@@ -112,11 +121,19 @@ func (c *simCluster) start(name string, configure func(*Config)) *simNode {
 	configure(&cfg)
 	n.Evaluator = NewEvaluator(cfg, slog.New(slog.DiscardHandler), prometheus.NewRegistry())
 	synctest.Wait()
+	c.starting.Lock()
 	c.nodes[name] = n
+	c.starting.Unlock()
 	ctx, kill := context.WithCancel(c.t.Context())
 	n.kill = kill
 	c.running.Go(func() { _ = n.Run(ctx) })
 	return n
+}
+
+func (c *simCluster) node(name string) *simNode {
+	c.starting.Lock()
+	defer c.starting.Unlock()
+	return c.nodes[name]
 }
 
 func (n *simNode) cut() {
@@ -173,6 +190,9 @@ func (q simQueries) Query(ctx context.Context, tenant query.Tenant, request quer
 	if _, err := q.node.Committed(ctx, 0); err != nil {
 		return nil, err
 	}
+	if events := q.node.cluster.events.Load(); events != nil {
+		return events.answer(request), nil
+	}
 	return q.node.cluster.firing.Load().Query(ctx, tenant, request)
 }
 
@@ -187,9 +207,11 @@ func (c *simCluster) addTenant(name string) control.Tenant {
 }
 
 // addRule makes a tenant with a rule that notifies every kind of target. It returns the rule's ranked nodes once all know the rule.
-func (c *simCluster) addRule() (id rules.ID, ranked []*simNode) {
+func (c *simCluster) addRule() (id rules.ID, ranked []*simNode) { return c.addRuleAs(plainRule) }
+
+func (c *simCluster) addRuleAs(definition string) (id rules.ID, ranked []*simNode) {
 	id = rules.ID{Tenant: c.addTenant("t").ID, Name: "r"}
-	c.append(id, &rules.PutRule{Rule: id, TenantName: "t", Definition: plainRule, Addresses: everyKind})
+	c.append(id, &rules.PutRule{Rule: id, TenantName: "t", Definition: definition, Addresses: everyKind})
 	time.Sleep(2 * pollIdleEvery)
 	for _, node := range place.NewTable(c.members).Rank(c.layout.Directory(id.Tenant)) {
 		ranked = append(ranked, c.nodes[node.Name])

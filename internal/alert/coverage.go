@@ -1,6 +1,7 @@
 package alert
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -21,12 +22,13 @@ import (
 // That time says nothing of a rule whose evaluations were failing. Such rules are listed with it, here and in heartbeats.
 // Otherwise each change of evaluator would start their two periods again, and frequent ones would keep them from ever becoming unknown.
 //
-// The file decides no alert's state, and is synced only once after a start. If it is old, a rule is called unknown
-// once too often. If it is missing, a gap goes unreported, though "for" still starts again.
+// The file is synced only after a start and when it grows. If it is old, a rule is called unknown once too often.
+// If it is missing, a rule with a window is evaluated for the longest gap that no ingest node would have reported, and "for" starts again.
 
 const (
 	coverageFile      = "alerts-evaluated.json"
 	saveCoverageEvery = time.Second
+	minCoverageBytes  = 4 << 10
 	maxFileBytes      = 64 << 20
 )
 
@@ -36,6 +38,7 @@ type coverage map[logtypes.Shard]shardCoverage
 type shardCoverage struct {
 	At         logtypes.Time
 	Unanswered unanswered `json:",omitempty"`
+	Uptime     uptime     `json:",omitzero"`
 }
 
 // UnmarshalJSON also reads the bare time that earlier builds wrote.
@@ -130,14 +133,9 @@ func replaceFile(dir disk.Dir, name string, text []byte) (disk.File, error) {
 	return f, nil
 }
 
-// save overwrites the file in place. Replacing it would have the file system flush it each time.
-func (c coverage) save(f disk.File, lastSize int) (size int, err error) {
-	text, _ := json.Marshal(c) // names and numbers always encode
-	for len(text) < lastSize {
-		text = append(text, ' ')
-	}
-	_, err = f.WriteAt(text, 0)
-	return len(text), err
+// padded fills a text up with white space.
+func padded(text []byte, size int) []byte {
+	return append(text, bytes.Repeat([]byte{' '}, size-len(text))...)
 }
 
 // keepCoverage keeps the file current until ctx ends. A node without rules never writes it.
@@ -151,20 +149,23 @@ func (e *Evaluator) keepCoverage(ctx context.Context) {
 		for _, d := range e.followed() {
 			d.mu.Lock()
 			if d.coveredAt != 0 {
-				current[d.shard] = shardCoverage{d.coveredAt, d.unanswered}
+				current[d.shard] = shardCoverage{d.coveredAt, d.unanswered, d.uptime}
 			}
 			d.mu.Unlock()
 		}
 		if len(current)+len(saved) == 0 || reflect.DeepEqual(current, saved) {
 			continue
 		}
+		// Replacing the file has the file system flush it. But one that is overwritten must keep its length, or a power cut leaves zeros at its end.
 		var err error
-		if f == nil {
-			text := encode(current)
-			f, err = replaceFile(e.cfg.Dir, coverageFile, text)
-			size = len(text)
+		if text := encode(current); f != nil && len(text) <= size {
+			_, err = f.WriteAt(padded(text, size), 0)
 		} else {
-			size, err = current.save(f, size)
+			if f != nil {
+				_ = f.Close() // it is not synced anyway
+			}
+			size = max(2*len(text), minCoverageBytes)
+			f, err = replaceFile(e.cfg.Dir, coverageFile, padded(text, size))
 		}
 		if err != nil && failure == nil {
 			e.logger.Warn("cannot note when alert rules were last evaluated", "error", err)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"math/rand/v2"
+	"strconv"
 	"testing"
 	"time"
 
@@ -65,6 +66,31 @@ func TestAPowerCutSoonAfterAStartLeavesWhatNoticesTake(t *testing.T) {
 			return nil
 		})
 		start()
+	})
+}
+
+// HIS4. A power cut may keep a file's new length without its new bytes.
+func TestAPowerCutAfterTheCoverageHasGrownLeavesItWhole(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		dir, d := disk.NewFake(rand.New(rand.NewPCG(1, 2))), &directory{coveredAt: 5}
+		e := &Evaluator{cfg: Config{Dir: dir}, directories: map[logtypes.Shard]*directory{0: d}}
+		go e.keepCoverage(t.Context())
+		time.Sleep(saveCoverageEvery / 2)
+		for _, failing := range []int{0, 1, 1000} {
+			list := unanswered{}
+			for i := range failing {
+				list[strconv.Itoa(i)] = 1
+			}
+			d.mu.Lock()
+			d.unanswered = list
+			d.mu.Unlock()
+			time.Sleep(saveCoverageEvery)
+			for range 50 {
+				if loadJSON[coverage](dir.Crash(), coverageFile)[0].At != 5 {
+					t.Fatalf("a cut loses the file once it lists %d rules", failing)
+				}
+			}
+		}
 	})
 }
 

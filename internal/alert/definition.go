@@ -247,8 +247,8 @@ func parseSchedule(stored string) (*schedule, error) {
 	hold, holdErr := duration.Parse(d.For)
 	s := &schedule{sql: d.SQL, every: every, hold: hold, eraseLabels: d.EraseLabels == nil || *d.EraseLabels, paused: d.Paused}
 	keep, keepErr := duration.Parse(cmp.Or(d.KeepFiringFor, "0s"))
-	offset, offsetErr := duration.Parse(cmp.Or(d.QueryOffset, "0s"))
-	s.promql, s.keepFiringFor, s.limit = promQuery{d.PromQL, d.Dataset, offset}, keep, d.Limit
+	offset, offsetErr := QueryOffset(d.QueryOffset)
+	s.promql, s.keepFiringFor, s.limit = promQuery{d.PromQL, d.Dataset, offset, d.QueryOffset != ""}, keep, d.Limit
 	s.formerlyRead, s.formerLabels, s.formerSources = d.FormerlyRead, d.FormerLabels, d.FormerSources
 	s.unweighted = d.Weighted != nil && !*d.Weighted
 	s.unknownFields, _ = query.ParseUnknownFields(d.UnknownFields)

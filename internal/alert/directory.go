@@ -65,6 +65,7 @@ type directory struct {
 	coveredAt logtypes.Time
 	// unanswered has the rules that were failing at coveredAt, for which none of those times holds.
 	unanswered unanswered
+	uptime     uptime
 	// term is nil unless this node evaluates the rules.
 	term *term
 }
@@ -80,7 +81,8 @@ type term struct {
 
 func newDirectory(e *Evaluator, s logtypes.Shard) *directory {
 	d := &directory{evaluator: e, shard: s, wake: make(chan struct{}, 1), polling: make(chan struct{}, 1)}
-	d.coveredAt, d.unanswered = e.coverageAtStart[s].At, e.coverageAtStart[s].Unanswered
+	saved := e.coverageAtStart[s]
+	d.coveredAt, d.unanswered, d.uptime = saved.At, saved.Unanswered, saved.Uptime
 	d.ctx, d.stop = context.WithCancel(e.ctx)
 	return d
 }
@@ -106,7 +108,7 @@ func (d *directory) heartbeat() heartbeat {
 	decides := d.decided.IsZero() || time.Since(d.decided) < decisionLasts
 	h := heartbeat{
 		Willing:    decides && !d.standby && !d.unreadable && !d.yields(),
-		Unreadable: d.unreadable, Blind: d.count == 0, CoveredAt: d.coveredAt, Unanswered: d.unanswered,
+		Unreadable: d.unreadable, Blind: d.count == 0, CoveredAt: d.coveredAt, Unanswered: d.unanswered, Uptime: d.uptime,
 	}
 	if !d.evaluated.IsZero() {
 		h.EvaluatedAgo = new(time.Since(d.evaluated))
@@ -158,7 +160,9 @@ func (d *directory) decide(began time.Time, replies map[string]*peerReply) {
 		if h.CoveredAt > d.coveredAt {
 			d.coveredAt, d.unanswered = h.CoveredAt, h.Unanswered
 		}
+		d.uptime = d.uptime.merged(h.Uptime)
 	}
+	d.updateUptime()
 	ranked := d.evaluator.cfg.Peers.rank(d.shard)
 	d.cutOff = seemsCutOff(ranked, silent)
 	if d.unreadable && seemsCutOff(ranked, unheard) {

@@ -16,6 +16,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/alert/notify"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/stall"
 	"github.com/lanternwatch/shardlog/internal/control"
 	"github.com/lanternwatch/shardlog/internal/disk"
 	"github.com/lanternwatch/shardlog/internal/log"
@@ -60,6 +61,10 @@ type Config struct {
 	Cordoned func() bool
 	// Watchdogs is set on an ingest node, which needs no Queries, PromQL, Dir or Server. It lists the ingest nodes: see watchdog.go.
 	Watchdogs *Peers
+	// On an ingest node, TakesWrites fails until it is ready, and Stalls says how datasets' writes fare. Query nodes ask their IngestNodes: see intake.go.
+	TakesWrites func() error
+	Stalls      func(others []shard.DatasetID) []stall.Status[shard.DatasetID]
+	IngestNodes *Peers
 }
 
 // Queries is the query node's ordinary entry point.
@@ -79,6 +84,7 @@ type Evaluator struct {
 	resolves resolves
 	standIns standIns
 	progress progress
+	intake   intake
 	// pollEpoch is the moment from which the periods of all polls count, so that they fall together.
 	pollEpoch time.Time
 	// followedTable and followedTenants are what followTenants last went by. They belong to Run.
@@ -106,6 +112,7 @@ func NewEvaluator(cfg Config, logger *slog.Logger, registry prometheus.Registere
 		cfg: cfg, logger: logger, clock: clock{cfg.Clock}, queue: newQueue(), pollEpoch: time.Now(),
 		decideNow: make(chan struct{}, 1), directories: map[logtypes.Shard]*directory{},
 	}
+	e.intake.asking = make(chan struct{}, 1)
 	e.erasureTiming = defaultErasure
 	if cfg.Hurry {
 		e.erasureTiming = hurriedErasure
@@ -114,6 +121,9 @@ func NewEvaluator(cfg Config, logger *slog.Logger, registry prometheus.Registere
 	e.metrics = newMetrics(e, registry)
 	if cfg.Server != nil {
 		handle(cfg.Server, methodHeartbeat, e.handleHeartbeat)
+	}
+	if cfg.Server != nil && cfg.Stalls != nil {
+		handle(cfg.Server, methodIntake, e.handleIntake)
 	}
 	if !e.isWatchdog() {
 		e.coverageAtStart = loadJSON[coverage](cfg.Dir, coverageFile)
@@ -141,6 +151,9 @@ func (e *Evaluator) Run(ctx context.Context) error {
 		e.following.Go(func() { e.watchForOrphans(ctx) })
 		e.following.Go(func() { e.keepContacts(ctx) })
 		e.following.Go(func() { e.watchForLostNotices(ctx) })
+	}
+	if e.cfg.Stalls != nil || e.cfg.IngestNodes != nil {
+		e.following.Go(func() { e.watchIntake(ctx) })
 	}
 	ticker := time.NewTicker(heartbeatEvery)
 	defer ticker.Stop()
@@ -230,6 +243,7 @@ type heartbeat struct {
 	CoveredAt logtypes.Time
 	// Unanswered has the rules that were failing then.
 	Unanswered unanswered `json:",omitempty"`
+	Uptime     uptime     `json:",omitzero"`
 }
 
 // peerReply is the outcome of one round's heartbeat to one node.
@@ -349,7 +363,7 @@ func (e *Evaluator) query(ctx context.Context, tenant control.Tenant, s *schedul
 		return e.querySeries(ctx, asker, s.promql, at, timeout)
 	}
 	answer, err := e.cfg.Queries.Query(ctx, asker,
-		query.Request{SQL: s.sql, UnknownFields: s.unknownFields, Unweighted: s.unweighted, Now: at.now.Std(), Round: at.id, Timeout: timeout, ForAlert: true})
+		query.Request{SQL: s.sql, UnknownFields: s.unknownFields, Unweighted: s.unweighted, Now: at.now.Std(), UntilNow: at.isPast, Round: at.id, Timeout: timeout, ForAlert: true})
 	if err == nil && answer.Partial {
 		answer.Release()
 		return nil, errors.New("the answer is partial")

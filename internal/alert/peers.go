@@ -73,13 +73,23 @@ func (p *Peers) answers(ctx context.Context, node *place.Node) bool {
 	return err == nil
 }
 
-// liveness returns a test of whether a node answers, which calls each once at most. It is not safe for concurrent use.
+// liveness returns a test of whether a node answers. Once two have not, it calls all the rest together, since each may take seconds.
+// It is not safe for concurrent use.
 func (p *Peers) liveness(ctx context.Context, self string) func(*place.Node) bool {
-	living := map[string]bool{self: true}
+	living, misses := map[string]bool{self: true}, 0
 	return func(n *place.Node) bool {
-		if _, known := living[n.Name]; !known {
-			living[n.Name] = p.answers(ctx, n)
+		if lives, known := living[n.Name]; known {
+			return lives
 		}
+		asked := []place.Node{*n}
+		if misses >= 2 {
+			asked = slices.DeleteFunc(slices.Clone(p.table.Load().Nodes()), func(n place.Node) bool { _, known := living[n.Name]; return known })
+		}
+		silent := p.silentAmong(ctx, asked)
+		for _, n := range asked {
+			living[n.Name] = !silent[n.Name]
+		}
+		misses += len(silent)
 		return living[n.Name]
 	}
 }

@@ -31,13 +31,26 @@ type PromQL func(ctx context.Context, tenant query.Tenant, text string, at time.
 type promQuery struct {
 	text, dataset string
 	offset        time.Duration
+	// isOffsetGiven is false for DefaultQueryOffset.
+	isOffsetGiven bool
+}
+
+// DefaultQueryOffset is for a rule in PromQL that gives none. Remote write holds a sample for 5 s, and a scrape may take 10 s.
+const DefaultQueryOffset = 15 * time.Second
+
+// QueryOffset reads a rule's "query_offset".
+func QueryOffset(written string) (time.Duration, error) {
+	if written == "" {
+		return DefaultQueryOffset, nil
+	}
+	return duration.Parse(written)
 }
 
 func (s *schedule) isPromQL() bool { return s.promql.text != "" }
 
 // takePromQL checks the keys that go with PromQL in a definition as it was written, and puts them in the normalized one.
 func (d *Definition) takePromQL(written Definition, name string) error {
-	offset, err := duration.Parse(cmp.Or(written.QueryOffset, "0s"))
+	offset, err := QueryOffset(written.QueryOffset)
 	switch {
 	case written.PromQL == "" && (written.Dataset != "" || written.QueryOffset != ""):
 		return apierr.New(apierr.BadRequest, `only a rule with "promql" has "dataset" and "query_offset"`)
@@ -48,7 +61,10 @@ func (d *Definition) takePromQL(written Definition, name string) error {
 	case err != nil || offset < 0 || offset > maxDuration:
 		return apierr.New(apierr.BadRequest, `"query_offset" must be a duration from "0s" to "366d"`)
 	}
-	d.PromQL, d.Dataset, d.QueryOffset = written.PromQL, cmp.Or(written.Dataset, samples.DefaultDataset), formatUnlessZero(offset)
+	d.PromQL, d.Dataset = written.PromQL, cmp.Or(written.Dataset, samples.DefaultDataset)
+	if written.QueryOffset != "" {
+		d.QueryOffset = duration.Format(offset)
+	}
 	d.Labels = maps.Clone(d.Labels)
 	delete(d.Labels, rules.OwnerLabel)
 	if d.Labels[rules.RuleLabel] != "" {
@@ -61,8 +77,11 @@ func (e *Evaluator) querySeries(ctx context.Context, tenant query.Tenant, q prom
 	how := query.SampleRequest{Dataset: q.dataset, Timeout: timeout, ForAlert: true, Round: at.id}
 	answer, err := e.cfg.PromQL(ctx, tenant, q.text, at.now.Std().Add(-q.offset), how)
 	if err == nil {
-		// The rule's window counts from now, with its offset. PromQL counts milliseconds, and leaves out a window's first.
+		// Against the retention, the rule's window counts from now, with an offset that it gives. PromQL counts milliseconds, and leaves out a window's first.
 		answer.Now = at.now.Std().Truncate(time.Millisecond).Add(time.Millisecond)
+		if !q.isOffsetGiven {
+			answer.Now = answer.Now.Add(-q.offset)
+		}
 	}
 	return answer, err
 }

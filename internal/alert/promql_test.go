@@ -15,6 +15,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/access"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/value"
+	"github.com/lanternwatch/shardlog/internal/control"
 	"github.com/lanternwatch/shardlog/internal/query"
 	"github.com/lanternwatch/shardlog/internal/rules"
 )
@@ -68,6 +69,24 @@ func TestTheKeysOfARuleInPromQL(t *testing.T) {
 	} {
 		if _, err := d.normalized("r"); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %s", err, want)
+		}
+	}
+}
+
+// USR1. A stored rule without the key has the default too.
+func TestARuleInPromQLAllowsForLateSamplesUnlessItSaysOtherwise(t *testing.T) {
+	for written, want := range map[string]time.Duration{"": 15 * time.Second, "0s": 0, "1m": time.Minute} {
+		d, _ := Definition{PromQL: "x", QueryOffset: written}.normalized("r")
+		s, _ := parseSchedule(string(encode(d)))
+		now := time.Now()
+		e := &Evaluator{cfg: Config{PromQL: func(_ context.Context, _ query.Tenant, _ string, at time.Time, _ query.SampleRequest) (*query.Answer, error) {
+			if got := now.Sub(at); got != want {
+				t.Errorf("with %q it is evaluated %v before now", written, got)
+			}
+			return new(query.Answer), nil
+		}}}
+		if _, err := e.query(t.Context(), control.Tenant{}, s, round{now: logtypes.TimeOf(now)}, 0); err != nil {
+			t.Error(err)
 		}
 	}
 }

@@ -15,8 +15,10 @@ const roundLasts = time.Second
 // round is shared by evaluations that were all due before it began. They have one now(), and each log is asked for its position once.
 type round struct {
 	// id is random, since other nodes know rounds by it. It is zero for a query that shares nothing.
-	id     uint64
-	now    logtypes.Time
+	id  uint64
+	now logtypes.Time
+	// isPast is set in a copy whose now is long before it began. Its query leaves out later events.
+	isPast bool
 	number uint64
 	began  time.Time
 }

@@ -28,6 +28,8 @@ const (
 	// An evaluation that fails for a passing reason is tried again before its next period.
 	minRetry = 250 * time.Millisecond
 	maxRetry = 8 * time.Second
+	// heldRetry is for an evaluation that the cluster's intake of writes holds up.
+	heldRetry = time.Second
 	// groupsPerPeriod is a compromise. One group costs 5% less, but delays the tenant's other queries for eight times as long.
 	groupsPerPeriod = 8
 	// maxErrorBytes bounds the reason that an unknown rule records.
@@ -36,6 +38,9 @@ const (
 
 // errSuperseded means that the rule changed during an evaluation, which must be done again.
 var errSuperseded = errors.New("the rule changed while it was evaluated")
+
+// errGapFound means that a runner's first answer has shown its window, which leaves a gap.
+var errGapFound = errors.New("the rule must first be evaluated for an earlier time")
 
 // runner evaluates one rule. Between evaluations it costs two timers and no goroutine.
 //
@@ -67,6 +72,8 @@ type runner struct {
 	answered time.Time
 	// unwatched says that nobody is known to have evaluated the rule before this runner.
 	unwatched bool
+	// reach is that of this runner's last whole answer, or of one that came too late. It is nil until then.
+	reach *reach
 	// unrecorded is set while the rule is unknown and the log has not taken that.
 	unrecorded bool
 	// notice is set, until unrecorded is cleared, once the log has failed to take that.
@@ -94,7 +101,10 @@ type wholeAnswer struct {
 	alerts    []rules.Alert
 	warnings  []string
 	// kept has those of the alerts that only keep_firing_for keeps, as rules.Evaluation has them.
-	kept []rules.Alert
+	kept  []rules.Alert
+	reach reach
+	// isBehind says that it is for a gap, and so an earlier time than the present.
+	isBehind bool
 	// checked is when it was found to follow no gap. The next gap counts from there, and not from
 	// the end of the evaluation, which would hide any pause of the node in between.
 	checked time.Time
@@ -182,7 +192,7 @@ func (r *runner) redefine() {
 	}
 	old, latest := r.schedule, r.latest
 	r.schedule, r.latest, r.failures, r.problem, r.slow = nil, nil, 0, "", false
-	r.lateAt, r.hungAt = time.Time{}, time.Time{}
+	r.lateAt, r.hungAt, r.reach = time.Time{}, time.Time{}, nil
 	if r.rule.Deleted() {
 		return
 	}
@@ -288,6 +298,12 @@ func (r *runner) run() {
 	switch {
 	case r.schedule != s:
 		r.due.Reset(0)
+	case errors.Is(err, errGapFound):
+		r.due.Reset(0)
+	case errors.Is(err, errNoWrites):
+		e.metrics.evaluations.WithLabelValues("held").Inc()
+		r.problem = describe(err)
+		r.due.Reset(min(r.untilNext(), heldRetry))
 	case errors.Is(err, errSuperseded) || err == nil && r.rule.Version != rule.Version && r.rule.Now != answer.now:
 		e.metrics.evaluations.WithLabelValues("superseded").Inc()
 		r.due.Reset(minRetry)
@@ -300,10 +316,13 @@ func (r *runner) run() {
 	default:
 		e.metrics.evaluations.WithLabelValues("whole").Inc()
 		r.slow, r.problem, r.failures = time.Since(began) > slowAfter, "", 0
-		r.latest, r.answered, r.unwatched = answer, later(r.answered, answer.checked), false
+		r.latest, r.reach, r.answered, r.unwatched = answer, &answer.reach, later(r.answered, answer.checked), false
 		r.setUnrecorded(false)
 		r.overdue.Reset(time.Until(r.answered.Add(s.unknownAfter())))
 		r.due.Reset(r.untilNext())
+		if answer.isBehind {
+			r.due.Reset(0)
+		}
 	}
 }
 
@@ -332,7 +351,10 @@ func retryAfter(err error, failures int) time.Duration {
 // lasted long enough, or for a silence to end. It needs r.mu.
 func (r *runner) untilNext() time.Duration {
 	now := r.directory.evaluator.clock.now()
-	wait := r.schedule.every - sinceDue(r.id, r.schedule.every, now)
+	wait, half := r.schedule.every-sinceDue(r.id, r.schedule.every, now), r.schedule.every/2
+	if r.reach.needsHalves(r.schedule.every) && wait > half {
+		wait -= half
+	}
 	if r.problem != "" {
 		return wait
 	}
@@ -377,6 +399,22 @@ func (r *runner) evaluate(rule *rules.Rule, s *schedule, roundsWhenDue uint64) (
 	if err != nil {
 		return nil, err
 	}
+	outage := r.lastOutage(s)
+	if err := s.heldBy(outage, round.now); err != nil {
+		return nil, err
+	}
+	read, peers := round.now, r.directory.peerStatus()
+	r.mu.Lock()
+	last, covered := r.reach, r.coveredUntil(s, peers, read)
+	r.mu.Unlock()
+	if rule.Error != "" {
+		covered = read
+	}
+	round.now, round.isPast = last.nextNow(read, covered)
+	if round.isPast && outage.Until > round.now.Add(-last.stride) && outage.length() > last.stride {
+		// Much of the gap's window would be empty for want of writes.
+		return nil, cmp.Or(r.recordUnknown(rule, s, errNoWrites), errSuperseded)
+	}
 	now, timeout := round.now, s.queryTimeout()
 	result, err := e.query(r.ctx, tenant, s, round, timeout)
 	if err != nil {
@@ -387,6 +425,11 @@ func (r *runner) evaluate(rule *rules.Rule, s *schedule, roundsWhenDue uint64) (
 		return nil, err
 	}
 	answer := &wholeAnswer{now: now, positions: sortedPositions(result.Positions), warnings: result.Warnings}
+	answer.reach, answer.isBehind = s.reachOf(result, now, read), round.isPast
+	if first := (&reach{stride: answer.reach.stride}); last == nil && first.leavesGap(read, covered) {
+		result.Release()
+		return nil, r.noteGap(s, first)
+	}
 	maxAlerts := int(tenant.Limits.Get(quota.AlertsPerRule))
 	answer.alerts, err = s.observe(result, rule.Alerts, maxAlerts)
 	result.Release()
@@ -395,7 +438,10 @@ func (r *runner) evaluate(rule *rules.Rule, s *schedule, roundsWhenDue uint64) (
 	}
 
 	answer.checked = time.Now()
-	peers := r.directory.peerStatus()
+	if answer.isBehind {
+		answer.checked = e.clock.monotonic(now)
+	}
+	peers = r.directory.peerStatus()
 	r.mu.Lock()
 	gap, restart, silences := r.gap(s, peers), r.unwatched || rule.Error != "", r.silencesInForce()
 	watched := watch{answered: rule.Now, hasGap: restart, seenAfter: r.keepsSeenAfter}
@@ -412,7 +458,7 @@ func (r *runner) evaluate(rule *rules.Rule, s *schedule, roundsWhenDue uint64) (
 	}
 
 	s.keepFiring(answer, rule.Alerts, watched, maxAlerts)
-	record := r.newRecord(rule, s, now, timeout)
+	record := r.newRecord(rule, s, now, time.Duration(read-now)+timeout)
 	record.Positions, record.MaxBytes = answer.positions, uint64(tenant.Limits.Get(quota.AlertStateBytes))
 	record.Set, record.Gone = Transition(rule.Alerts, answer.alerts, now, s.hold, restart)
 	record.Set, record.Kept = withReleased(record.Set, rule, answer, silences), answer.kept

@@ -2,6 +2,7 @@ package alert
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -34,7 +35,9 @@ func (p *progress) isRecent() bool {
 }
 
 // isFinished reports whether a query's outcome shows that the node works. An error that is the rule's own does too.
-func isFinished(err error) bool { return err == nil || isLasting(err) }
+func isFinished(err error) bool {
+	return err == nil || isLasting(err) || errors.Is(err, errNoWrites) || errors.Is(err, errGapFound)
+}
 
 // expectAnswer notes when the evaluation that is being queued will be late, unless an earlier one has yet to finish. It needs r.mu.
 func (r *runner) expectAnswer() {

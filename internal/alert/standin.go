@@ -87,7 +87,7 @@ func (d *directory) stepDown() {
 	d.endTerm()
 	var never time.Time
 	d.decided, d.isolated, d.evaluated, d.covered = never, never, never, never
-	d.standby, d.coveredAt, d.unanswered = false, 0, nil
+	d.standby, d.coveredAt, d.unanswered, d.uptime = false, 0, nil, uptime{}
 }
 
 // tenantsShards lists each tenant's directory shard.
@@ -98,13 +98,23 @@ func (e *Evaluator) tenantsShards() (shards []logtypes.Shard) {
 	return shards
 }
 
+// standIn notes that this node is needed for a shard. If that is news, the rules' gap counts from the last sign of a node that would evaluate them.
+func (e *Evaluator) standIn(s logtypes.Shard, lastSign time.Time) {
+	_, isOld := e.standIns.needed.Swap(s, time.Now())
+	if d := e.follow(s); d != nil && (!isOld || e.isWatchdog()) {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		d.covered = later(d.covered, lastSign)
+	}
+}
+
 // watchForOrphans works until ctx ends.
 func (e *Evaluator) watchForOrphans(ctx context.Context) {
-	for beat.Sleep(ctx, watchEvery) {
+	for last, began := (time.Time{}), (time.Time{}); beat.Sleep(ctx, watchEvery); last = began {
+		began = time.Now()
 		lives := e.cfg.Peers.liveness(ctx, e.cfg.Name)
 		for _, s := range e.cfg.Peers.orphans(e.cfg.Name, lives, e.tenantsShards) {
-			e.standIns.needed.Store(s, time.Now())
-			e.follow(s)
+			e.standIn(s, last)
 		}
 		for s, needed := range e.standIns.needed.Range {
 			if time.Since(needed.(time.Time)) > standInStays {

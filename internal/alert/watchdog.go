@@ -61,12 +61,7 @@ func (e *Evaluator) standInForAll(ctx context.Context, heardAt time.Time) {
 			e.standIns.needed.Delete(s)
 			continue
 		}
-		e.standIns.needed.Store(s, time.Now())
-		if d := e.follow(s); d != nil {
-			d.mu.Lock()
-			d.covered = later(d.covered, heardAt)
-			d.mu.Unlock()
-		}
+		e.standIn(s, heardAt)
 	}
 }
 

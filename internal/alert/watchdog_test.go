@@ -3,15 +3,12 @@ package alert
 import (
 	"testing"
 	"time"
-
-	"github.com/lanternwatch/shardlog/internal/place"
 )
 
 func (c *simCluster) startWatchdogs() (watchdogs []*simNode) {
-	members := []place.Node{{Name: "ingest-1", Host: "1", Addr: "ingest-1"}, {Name: "ingest-2", Host: "2", Addr: "ingest-2"}}
-	for _, m := range members {
+	for _, m := range simIngestNodes {
 		watchdogs = append(watchdogs, c.start(m.Name, func(cfg *Config) {
-			cfg.Watchdogs, cfg.Queries, cfg.Dir = NewPeers(cfg.Peers.pool, members), nil, nil
+			cfg.Watchdogs, cfg.Queries, cfg.Dir = NewPeers(cfg.Peers.pool, simIngestNodes), nil, nil
 		}))
 	}
 	return watchdogs

@@ -22,6 +22,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/base/drain"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/stall"
 	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/clock"
@@ -198,6 +199,7 @@ type Node struct {
 	rates          *quota.Rates
 	lookups        lookups
 	sampleDatasets sampleDatasets
+	stalls         stall.Tracker[shard.DatasetID]
 	overload       *overload
 	congestion     limit.Limiter[shard.TenantID]
 	surges         *surges

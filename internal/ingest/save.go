@@ -20,6 +20,7 @@ var errUnsettled = apierr.New(apierr.Unavailable, "the dataset's partitions keep
 // answer saves a batch that has just arrived whole, or else finds out whether it is a repeat.
 func (n *Node) answer(ctx context.Context, b *batch) (receipt Receipt, err error) {
 	b.queueTimeout, b.received, b.hungUp = n.overload.queueTimeout(b.tenant.ID), time.Now(), ctx.Done()
+	defer func() { n.noteOutcome(ctx, b, receipt, err) }()
 	if b.replaces {
 		return n.replace(ctx, b)
 	}

@@ -73,7 +73,9 @@ func (n *Node) saveBlock(to logtypes.Shard, g *group) (writer.Saved, error) {
 	block.IsRetry = g.batches[0].isRetry
 	block.BeforePut = g.beforePut
 	block.BeforeAppend = func(ctx context.Context) error { return n.awaitPredecessors(ctx, to, g) }
+	end := n.stalls.Begin(id)
 	saved, err := n.datasets.Save(ctx, id, to, block)
+	end(saved.Position != 0)
 	if writer.IsRefusal(err) || apierr.Is(err, apierr.OffsetMismatch) {
 		if len(g.batches) > 1 {
 			err = nil // each goes again alone, since some may fit

@@ -8,6 +8,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/alert"
 	"github.com/lanternwatch/shardlog/internal/alert/notify"
 	"github.com/lanternwatch/shardlog/internal/gateway/prom"
+	"github.com/lanternwatch/shardlog/internal/ingest"
 	"github.com/lanternwatch/shardlog/internal/query"
 	"github.com/lanternwatch/shardlog/internal/rpc"
 )
@@ -54,15 +55,21 @@ func (n *node) evaluateAlerts(queries *query.Node, server *rpc.Server, queryNode
 	if n.file.MuteAlerts {
 		n.logger.Warn("alerts are muted: rules are evaluated, and nobody is notified")
 	}
-	evaluator := n.runEvaluator(alert.Config{Server: server, Queries: queries, PromQL: prom.NewEngine(queries).AnswerRule, Dir: n.dir, Cordoned: n.cordoned})
+	evaluator := n.runEvaluator(alert.Config{Server: server, Queries: queries, PromQL: prom.NewEngine(queries).AnswerRule, Dir: n.dir, Cordoned: n.cordoned,
+		IngestNodes: n.ingestPeers(queryNodes)})
 	n.handovers = append(n.handovers, evaluator.Leave)
 }
 
 // watchQueryNodes has an ingest node tell rules' targets when no query node runs. server is nil if the node has no RPC port.
-func (n *node) watchQueryNodes(server *rpc.Server, pool *rpc.Pool) {
-	watchdogs := alert.NewPeers(pool, ingestMembers.founders(n.file))
-	ingestMembers.watch(n, watchdogs.SetMembers)
-	n.runEvaluator(alert.Config{Server: server, Watchdogs: watchdogs})
+func (n *node) watchQueryNodes(role *ingest.Node, server *rpc.Server, pool *rpc.Pool) {
+	takesWrites := func() error { return firstError(n.checks) }
+	n.runEvaluator(alert.Config{Server: server, Watchdogs: n.ingestPeers(pool), TakesWrites: takesWrites, Stalls: role.Stalls})
+}
+
+func (n *node) ingestPeers(pool *rpc.Pool) *alert.Peers {
+	peers := alert.NewPeers(pool, ingestMembers.founders(n.file))
+	ingestMembers.watch(n, peers.SetMembers)
+	return peers
 }
 
 // runEvaluator fills in what the roles' evaluators have in common.

@@ -120,7 +120,7 @@ func (n *node) beIngest() error {
 	repairs := operator.Config{Cluster: n.file, View: n.view, Nodes: n.api.Nodes, Witness: n.api.Witness, Reconciler: n.api.Reconciler}
 	n.tasks = append(n.tasks, operator.New(repairs, control.NewAdmin(n.view, n.file.Replicas)).ReadmitTenants)
 	n.api.Alerts = n.alertStore(queryNodes)
-	n.watchQueryNodes(cfg.Server, queryNodes)
+	n.watchQueryNodes(role, cfg.Server, queryNodes)
 	n.api.Alerts.Charge = func(t control.Tenant) error {
 		return role.TakeDefinitionChange(context.Background(), ingest.Tenant{ID: t.ID}, n.layout().Directory(t.ID))
 	}

@@ -32,6 +32,7 @@ type SampleReader struct {
 	limits    quota.Limits
 	// These sum up the selections so far. earliest is in nanoseconds.
 	series, earliest int64
+	ranges           []sql.Range
 	stats            Stats
 	selections       []*series.Selection
 }
@@ -96,6 +97,7 @@ func (r *SampleReader) Select(ctx context.Context, s series.Selector, withSample
 	r.series, r.stats.RowsScanned = r.series+int64(found.Series()), r.stats.RowsScanned+found.Samples()
 	if withSamples {
 		r.noteWindow(s.Least)
+		r.ranges = append(r.ranges, rangeOf(s.Least-1, s.Greatest)) // a sample stands for the millisecond before it
 	}
 	return found, err
 }
@@ -113,7 +115,7 @@ func (r *SampleReader) answer(reply *leaf.Reply) *Answer {
 	for _, s := range r.selections {
 		r.scanner.RepeatedSamples.Add(int64(s.Repeats))
 	}
-	w := Window{Start: time.Unix(0, r.earliest).UTC(), Retention: reply.Home.Retention}
+	w := Window{Start: time.Unix(0, r.earliest).UTC(), Ranges: r.ranges, Retention: reply.Home.Retention}
 	for _, read := range reply.Read {
 		a.Positions[read.Shard] = read.Position
 		if before := read.Expiry.Before.Std(); read.Expiry.Position != 0 {

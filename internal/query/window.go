@@ -15,6 +15,8 @@ import (
 type Window struct {
 	// Start is the earliest lower bound on time among the statement's scans of the dataset.
 	Start time.Time
+	// Ranges has the times of each scan that has a lower bound, and of each condition in an aggregate that has.
+	Ranges []sql.Range
 	// Retention is the dataset's setting, or zero if it keeps events for ever.
 	Retention time.Duration
 	// ExpiredBefore is the latest time before which some shard's events have expired, or zero if none have.
@@ -34,6 +36,10 @@ func windowsOf(plan *sql.Plan, reply *leaf.Reply) map[string]Window {
 		return nil
 	}
 	w := Window{Start: time.Unix(0, start).UTC(), Retention: reply.Home.Retention}
+	w.Ranges = []sql.Range{{Min: start, Max: plan.Range.Max}}
+	for _, inner := range plan.InnerStarts {
+		w.Ranges = append(w.Ranges, sql.Range{Min: max(inner, start), Max: plan.Range.Max})
+	}
 	for _, r := range reply.Read {
 		if before := r.Expiry.Before.Std(); r.Expiry.Position != 0 && before.After(w.ExpiredBefore) {
 			w.ExpiredBefore = before
@@ -48,9 +54,13 @@ func (a *Answer) addWindows(scanned map[string]Window) {
 		if a.Windows == nil {
 			a.Windows = map[string]Window{}
 		}
-		if earlier, seen := a.Windows[dataset]; !seen || w.Start.Before(earlier.Start) {
-			a.Windows[dataset] = w
+		earlier, seen := a.Windows[dataset]
+		ranges := slices.Concat(earlier.Ranges, w.Ranges)
+		if seen && !w.Start.Before(earlier.Start) {
+			w = earlier
 		}
+		w.Ranges = ranges
+		a.Windows[dataset] = w
 	}
 }
 

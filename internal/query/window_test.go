@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/sql"
 )
 
 // B2.
@@ -37,6 +38,31 @@ func TestAnAnswerSaysWhenItsWindowReachesExpiredEvents(t *testing.T) {
 			}
 			if slices.ContainsFunc(a.Warnings, IsExpiryWarning) != (length > 14*day) {
 				t.Errorf("%s warns %q", text, a.Warnings)
+			}
+		}
+	}
+}
+
+// PGR8. A rule goes by each of them.
+func TestAWindowHasTheTimesOfEachScanAndCondition(t *testing.T) {
+	c := newCluster(t, 2, 1)
+	c.send(events(1, 1))
+	now := time.Now().Truncate(time.Second)
+	for text, want := range map[string]string{
+		"SELECT count(*) FROM d WHERE time BETWEEN now() - interval '6m' AND now() - interval '5m'":                      "[6m0s 5m0s]",
+		"SELECT count(*) FILTER (WHERE time >= now() - interval '1m') FROM d WHERE time >= now() - interval '1h'":        "[1m0s 0s 1h0m0s 0s]",
+		"SELECT k FROM d WHERE time >= now() - interval '1m' EXCEPT SELECT k FROM d WHERE time >= now() - interval '2m'": "[1m0s 0s 2m0s 0s]",
+	} {
+		for range 3 { // The later runs use a kept plan.
+			now = now.Add(time.Second)
+			a, err := c.try(Request{SQL: text, Now: now})
+			c.must(err)
+			var ago []time.Duration
+			for _, r := range slices.SortedFunc(slices.Values(a.Windows[c.id.Name].Ranges), func(a, b sql.Range) int { return int(b.Min - a.Min) }) {
+				ago = append(ago, now.Sub(time.Unix(0, r.Min)), max(0, now.Sub(time.Unix(0, r.Max))))
+			}
+			if got := fmt.Sprint(ago); got != want {
+				t.Errorf("%s has the ranges %s, want %s", text, got, want)
 			}
 		}
 	}

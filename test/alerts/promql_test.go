@@ -14,12 +14,12 @@ import (
 	"github.com/lanternwatch/shardlog/test/standin"
 )
 
-// scrape writes one sample, which is later than all before it, and past by any node's clock.
+// scrape writes one sample, which is later than all before it, and past by any node's clock and a rule's default offset.
 // Its labels are pairs of a name and a value.
 func (me tenant) scrape(c *harness.Cluster, metric string, v float64, pairs ...string) {
 	me.t.Helper()
 	time.Sleep(time.Millisecond)
-	sample := standin.Sample{Labels: map[string]string{"__name__": metric}, Millis: time.Now().Add(-10 * time.Second).UnixMilli(), Value: v}
+	sample := standin.Sample{Labels: map[string]string{"__name__": metric}, Millis: time.Now().Add(-25 * time.Second).UnixMilli(), Value: v}
 	for i := 0; i < len(pairs); i += 2 {
 		sample.Labels[pairs[i]] = pairs[i+1]
 	}

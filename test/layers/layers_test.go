@@ -60,7 +60,7 @@ var innerLayers = map[string][][]string{
 	"base": {
 		{"access"},
 		{"apierr", "codec", "elastic", "value"},
-		{"numeric", "words"},
+		{"numeric", "stall", "words"},
 		{"beat", "crc32c", "drain", "duration", "grow", "inflate", "intern", "lazymap", "login", "logtypes", "pool", "prefetch", "simtime", "socket", "substring", "version", "wire"},
 	},
 }

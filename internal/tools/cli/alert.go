@@ -136,6 +136,10 @@ func (c *alertApply) Run(ctx context.Context) error {
 	for _, status := range existing {
 		unlisted[status.Name] = status.Rule
 	}
+	applied := slices.SortedFunc(maps.Values(unlisted), func(a, b client.Rule) int { return strings.Compare(a.Name, b.Name) })
+	if hasNumbers := files.giveNames(applied); hasNumbers && listErr != nil {
+		fmt.Fprintln(os.Stderr, "warning: this token can't list rules, so rules that share a name are numbered in the files' order, and one that has moved loses its alerts")
+	}
 	put, remove, report := api.PutRule, api.DeleteRule, "%s %s\n"
 	if c.DryRun {
 		put, remove, report = api.CheckRule, func(context.Context, string) error { return nil }, "%s would be %s\n"

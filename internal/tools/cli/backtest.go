@@ -70,6 +70,7 @@ func (c *alertTest) readFile() ([]client.Rule, error) {
 	if err != nil {
 		return nil, err
 	}
+	files.giveNames(nil)
 	for _, refusal := range files.refusals() {
 		fmt.Println("warning:", refusal)
 	}
@@ -83,7 +84,7 @@ func (c *alertTest) readFile() ([]client.Rule, error) {
 type asker = func(ctx context.Context, now time.Time) (*query.Answer, error)
 
 func askInPromQL(api *client.Client, rule client.Rule) asker {
-	offset, _ := duration.Parse(rule.QueryOffset) // the replay checks the rule before it asks
+	offset, _ := alert.QueryOffset(rule.QueryOffset) // the replay checks the rule before it asks
 	return func(ctx context.Context, now time.Time) (*query.Answer, error) {
 		answer, err := api.PromQL(ctx, client.PromQuery{Query: rule.PromQL, Dataset: rule.Dataset, Time: now.Add(-offset)})
 		if err != nil {

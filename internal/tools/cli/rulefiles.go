@@ -2,16 +2,12 @@ package cli
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"maps"
 	"regexp"
 	"slices"
-	"strconv"
-	"strings"
 	"time"
 
 	"github.com/prometheus/common/model"
@@ -77,7 +73,6 @@ func readRules(paths ...string) (*ruleFiles, error) {
 		}
 		taken[rule.Name] = true
 	}
-	giveNames(alerting, taken)
 	files.rules, files.ofGroups = append(files.rules, alerting...), len(alerting)
 	if len(files.rules)+len(files.recorded) == 0 {
 		return nil, errors.New("the files hold no rules")
@@ -113,6 +108,10 @@ func ruleOf(group rulefmt.RuleGroup, rule rulefmt.Rule) client.Rule {
 		}
 		return duration.Format(time.Duration(d))
 	}
+	offset := ""
+	if group.QueryOffset != nil {
+		offset = duration.Format(time.Duration(*group.QueryOffset))
+	}
 	labels := map[string]string{}
 	maps.Copy(labels, group.Labels)
 	maps.Copy(labels, rule.Labels)
@@ -120,40 +119,7 @@ func ruleOf(group rulefmt.RuleGroup, rule rulefmt.Rule) client.Rule {
 	return client.Rule{
 		Name: rule.Alert, PromQL: rule.Expr, Labels: labels, Annotations: rule.Annotations, Limit: max(0, group.Limit),
 		Every: format(group.Interval), For: format(rule.For), KeepFiringFor: format(rule.KeepFiringFor),
-		QueryOffset: format(*cmp.Or(group.QueryOffset, new(model.Duration))),
-	}
-}
-
-var notInNames = regexp.MustCompile(`[^A-Za-z0-9_.-]+`)
-
-// validName returns an alert's name if a rule can have that. Any other gets a checksum, so that its rule's name depends on no other's.
-func validName(alert string) string {
-	const maxBytes = 110
-	name := strings.Trim(notInNames.ReplaceAllString(alert, "_"), "._-")
-	if len(alert) <= maxBytes && !notInNames.MatchString(alert) && !strings.ContainsAny(alert[:1], ".-") {
-		return alert
-	}
-	return fmt.Sprintf("%.*s_%04x", maxBytes, name, uint16(crc32.ChecksumIEEE([]byte(alert))))
-}
-
-// giveNames renames the rules whose alerts' names are taken, or are not valid names. Their alerts keep those.
-func giveNames(alerting []client.Rule, taken map[string]bool) {
-	var renamed []*client.Rule
-	for i, rule := range alerting {
-		if taken[rule.Name] || validName(rule.Name) != rule.Name {
-			renamed = append(renamed, &alerting[i])
-		} else {
-			taken[rule.Name] = true
-		}
-	}
-	for _, rule := range renamed {
-		rule.Labels[rules.RuleLabel] = strings.ReplaceAll(rule.Name, "{{", `{{"{{"}}`) // a label is a template
-		base := validName(rule.Name)
-		rule.Name = base
-		for n := 2; taken[rule.Name]; n++ {
-			rule.Name = base + "_" + strconv.Itoa(n)
-		}
-		taken[rule.Name] = true
+		QueryOffset: offset,
 	}
 }
 

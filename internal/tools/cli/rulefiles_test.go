@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/lanternwatch/shardlog/client"
 )
 
 func rulesIn(t *testing.T, text string) (*ruleFiles, error) {
@@ -45,6 +47,7 @@ spec: {groups: [{name: k, rules: [{alert: InKubernetes, expr: f}]}]}
 	if err != nil {
 		t.Fatal(err)
 	}
+	files.giveNames(nil)
 	var got strings.Builder
 	for _, rule := range files.rules {
 		text, _ := json.Marshal(rule)
@@ -73,6 +76,36 @@ func TestFaultsInPrometheusRuleFiles(t *testing.T) {
 	} {
 		if _, err := rulesIn(t, "groups: [{name: g, rules: ["+rule+"]}]"); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s: got %v, want %s", rule, err, want)
+		}
+	}
+}
+
+// PUB3. Each edit follows the one before.
+func TestARuleKeepsItsNameWhereverItMoves(t *testing.T) {
+	texts := map[rune]string{
+		'p': "{alert: Full, expr: d > 95, labels: {severity: page}}", 't': "{alert: Full, expr: d > 80, labels: {severity: ticket}}",
+		'T': "{alert: Full, expr: d > 85, labels: {severity: ticket}}", 'w': "{alert: Full, expr: d > 95, labels: {severity: page}, for: 1h}",
+		'2': "{alert: Full_2, expr: e}",
+	}
+	var applied []client.Rule
+	for _, edit := range [][2]string{
+		{"p", "Full"}, {"tp", "Full_2 Full"}, {"wTp", "Full_3 Full_2 Full"}, {"2T", "Full_2_2 Full_2"}, {"pT2", "Full Full_2 Full_2_2"},
+	} {
+		var listed, names []string
+		for _, letter := range edit[0] {
+			listed = append(listed, texts[letter])
+		}
+		files, err := rulesIn(t, "groups: [{name: g, query_offset: 0s, rules: ["+strings.Join(listed, ", ")+"]}]")
+		if err != nil {
+			t.Fatal(err)
+		}
+		files.giveNames(applied)
+		applied = files.rules
+		for _, rule := range applied {
+			names = append(names, rule.Name)
+		}
+		if got := strings.Join(names, " "); got != edit[1] || applied[0].QueryOffset != "0s" {
+			t.Errorf("the rules %s are named %s, want %s, and have the offset %q", edit[0], got, edit[1], applied[0].QueryOffset)
 		}
 	}
 }

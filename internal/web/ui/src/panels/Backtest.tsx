@@ -44,7 +44,7 @@ function evaluate(rule: Rule, lengthMs: number, signal: AbortSignal): Promise<Ev
 }
 
 async function evaluateSeries(rule: Rule, times: number[], signal: AbortSignal): Promise<Evaluation[]> {
-  const offset = parseDuration(rule.query_offset ?? '') || 0;
+  const offset = parseDuration(rule.query_offset || '15s') || 0; // the cluster's default
   const query = {promql: rule.promql!, dataset: rule.dataset};
   const {series, warnings} = await askOver(
     query,
