@@ -39,6 +39,8 @@ type View struct {
 	Witness *clock.Witness
 	// FoundedAt, if set before any use, is the cluster version that the cluster began with.
 	FoundedAt version.Cluster
+	// Floor, if set before any use, returns the version that the node's folder has.
+	Floor func() version.Cluster
 	// Stretch, if set before any use, lengthens the timeout for the log while this process is starved, as rpc.Config.Stretch does.
 	Stretch func(time.Duration) time.Duration
 

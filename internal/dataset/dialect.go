@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/sql"
 	"github.com/lanternwatch/shardlog/internal/sql/planner"
@@ -58,9 +59,9 @@ func (c *Client) hasChangedMeaning(ctx context.Context, id shard.DatasetID, shar
 }
 
 // NoteFinalized tells every shard which cluster version is active, so that it knows the dialect of the deletes that follow, and voids stale writers.
-func (c *Client) NoteFinalized(ctx context.Context) error {
+func (c *Client) NoteFinalized(ctx context.Context, active version.Cluster) error {
 	return writer.ForEach(make([]struct{}, c.Layout.Shards), func(s int, _ struct{}) error {
-		return c.Step(ctx, logtypes.Shard(s), &shard.NoteFinalized{Version: c.ClusterVersion()})
+		return c.Step(ctx, logtypes.Shard(s), &shard.NoteFinalized{Version: active})
 	})
 }
 

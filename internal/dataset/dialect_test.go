@@ -40,15 +40,15 @@ func TestARepeatByPositionsIsNotReadInALaterDialect(t *testing.T) {
 			must(s.Save(ctx, id, must(s.Route(ctx, id, batch.Key)), writer.Block{Bytes: []byte("x"), Upload: shard.Upload{Rows: 1}, Batches: []shard.Batch{batch}, Fields: fields}))
 			if upgrade == "before the delete" {
 				active = version.V4
-				must(0, s.NoteFinalized(ctx))
+				must(0, s.NoteFinalized(ctx, s.ClusterVersion()))
 			}
 			before := s.now()
 			// This stands for the last release's delete, whose condition this build would refuse at version 3.
 			positions := must(s.Delete(ctx, id, Deletion{Where: "n = 1"}))
 			active = version.V4
-			must(0, s.NoteFinalized(ctx))
+			must(0, s.NoteFinalized(ctx, s.ClusterVersion()))
 			goBack(before)
-			must(0, s.NoteFinalized(ctx))
+			must(0, s.NoteFinalized(ctx, s.ClusterVersion()))
 			for where, hasChanged := range map[string]bool{
 				"error IS NOT NULL": true, "typeof(error) <> 'number'": true, "to_timestamp(n) < '2026-03-21'": true,
 				"n IS NOT NULL": false, "error::text IS NOT NULL": false, "error.code IS NOT NULL": false,

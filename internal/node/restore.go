@@ -80,6 +80,9 @@ func FormatFrom(ctx context.Context, file *cluster.File, nodes []cluster.Node, f
 		}
 		ended = rewind(logtypes.TimeOf(m.RewindTo), old, tenants, machines)
 	}
+	if m.ClusterVersion >= version.V5 { // It may have been finalized after the control log's snapshot, and before a shard's.
+		tenants.ClusterVersion = max(tenants.ClusterVersion, m.ClusterVersion)
+	}
 	// The new cluster's id is random, and every host has it.
 	epoch := shard.EpochFrom(file.ID)
 	restoration := shard.Restoration{Epoch: epoch, KeyWindow: time.Duration(file.KeyWindow), KeepsLineage: max(file.ClusterVersion, tenants.ClusterVersion) >= version.V4}

@@ -123,6 +123,7 @@ func (n *node) connectLog() {
 		n.view.Clock = n.clock
 	}
 	n.view.FoundedAt = n.file.ClusterVersion
+	n.keepVersion()
 	n.view.Witness, n.view.Stretch = &n.clock.Witness, cfg.RPC.Stretch
 	n.view.TakeAddressesFrom(func() []cluster.Member { return membersOf(n.rereadFile()) })
 	// The control log may have moved to nodes that were added while this one was away.

@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -11,9 +12,11 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/cluster"
+	"github.com/lanternwatch/shardlog/internal/control"
 	"github.com/lanternwatch/shardlog/internal/disk"
 )
 
@@ -70,6 +73,28 @@ func (n *node) checkSettings() error {
 	})
 	n.closers = append(n.closers, recording.Wait)
 	return nil
+}
+
+// keepVersion has the node see to it that the active version never falls. A command such as backup has no folder, and does not.
+func (n *node) keepVersion() {
+	if n.folder == nil {
+		return
+	}
+	n.view.Floor = func() version.Cluster { return n.folder.Spoken().Floor }
+	period := 5 * time.Second
+	if n.self.Role == cluster.Ingest { // It goes first, since it can tell the shards.
+		period = 100 * time.Millisecond
+	}
+	n.tasks = append(n.tasks, func(ctx context.Context) error {
+		control.NewAdmin(n.view, n.file.Replicas).RecordVersion(ctx, period, func(ctx context.Context, active version.Cluster) {
+			if n.api.Shards != nil {
+				ctx, cancel := context.WithTimeout(ctx, time.Minute)
+				defer cancel()
+				_ = n.api.Shards.NoteFinalized(ctx, active) // A shard that is out hears with its next batch.
+			}
+		})
+		return nil
+	})
 }
 
 func splitSettings(line string) (fixed string, floor version.Cluster) {

@@ -14,6 +14,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/control"
@@ -236,7 +237,7 @@ type ListRequirer interface {
 type Shards interface {
 	ListRequirer
 	RequiredList(context.Context) (logtypes.Position, error)
-	NoteFinalized(context.Context) error
+	NoteFinalized(context.Context, version.Cluster) error
 	ResumeRetention(context.Context, shard.DatasetID) error
 }
 

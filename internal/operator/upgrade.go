@@ -40,7 +40,7 @@ func (o *Operator) FinalizeUpgrade(ctx context.Context) (version.Cluster, error)
 	}
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
-	_ = o.Shards.NoteFinalized(ctx) // A shard that is out hears with its next batch.
+	_ = o.Shards.NoteFinalized(ctx, target) // A shard that is out hears with its next batch.
 	return target, nil
 }
 

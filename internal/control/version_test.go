@@ -1,0 +1,55 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/simtime"
+	"github.com/lanternwatch/shardlog/internal/base/version"
+)
+
+// recordVersion runs RecordVersion for a while, and returns what it has raised the log to.
+func (n leapingNode) recordVersion(t *testing.T) (raised []version.Cluster) {
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	n.RecordVersion(ctx, time.Second, func(_ context.Context, to version.Cluster) { raised = append(raised, to) })
+	return raised
+}
+
+// RES8.
+func TestAnAcceptedLossDoesNotUndoAFinalizedUpgrade(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		c, n := newLeapingCluster(t, version.V4)
+		n.view.mu.Lock()
+		n.view.Floor = func() version.Cluster { return version.V5 }
+		n.view.mu.Unlock()
+		if raised := n.recordVersion(t); raised != nil || n.view.ClusterVersion() != version.V4 {
+			t.Fatalf("an upgrade that has reached only one folder is active, and the log was raised to %v", raised)
+		}
+		before := n.view.Position()
+		wantCode(t, cmp.Or(n.RaiseClusterVersion(t.Context(), version.V5), n.view.Sync(t.Context())), "")
+		c.rollBack(n, before)
+		if active := n.view.ClusterVersion(); active != version.V5 {
+			t.Errorf("the version has fallen to %d", active)
+		}
+		n.recordVersion(t)
+		if active := c.start().view.ClusterVersion(); active != version.V5 {
+			t.Errorf("a node with a new folder is at version %d", active)
+		}
+	})
+}
+
+// OPE1.
+func TestAVersionThatAFullStopHasSkippedIsRecorded(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		c, n := newLeapingCluster(t, version.V3)
+		c.writesV3.Store(false)
+		raised := n.recordVersion(t)
+		if _, recorded := c.start().view.versions(); recorded != version.Spoken(0).Oldest || !slices.Equal(raised, []version.Cluster{recorded}) {
+			t.Errorf("the log has version %d, and was raised to %v", recorded, raised)
+		}
+	})
+}
