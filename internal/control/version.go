@@ -32,13 +32,19 @@ func (v *View) versions() (active, recorded version.Cluster) {
 // falls, whichever node or build reads it. It looks every period, and calls raised after each record.
 func (a *Admin) RecordVersion(ctx context.Context, period time.Duration, raised func(context.Context, version.Cluster)) {
 	for beat.Sleep(ctx, period) {
-		if a.view.Ready() != nil {
+		if a.view.Ready() != nil || a.view.isRecovering() {
 			continue
 		}
 		if active, recorded := a.view.versions(); active > recorded && a.RaiseClusterVersion(ctx, active) == nil {
 			raised(ctx, active)
 		}
 	}
+}
+
+// isRecovering reports whether an accepted loss has yet to be seen through. A log's first raise would take it for one of an earlier release, and end that.
+func (v *View) isRecovering() bool {
+	ownership, takesClaims := Owner{View: v}.Ownership()
+	return takesClaims && ownership.Lapsed || v.AwaitsPurges()
 }
 
 // RaiseClusterVersion makes a version active. Every member must have it as its floor, on its disk.

@@ -35,6 +35,10 @@ func TestAnAcceptedLossDoesNotUndoAFinalizedUpgrade(t *testing.T) {
 		if active := n.view.ClusterVersion(); active != version.V5 {
 			t.Errorf("the version has fallen to %d", active)
 		}
+		if raised := n.recordVersion(t); raised != nil {
+			t.Error("the log was raised before it had taken the blob store over, and read the purges")
+		}
+		wantCode(t, cmp.Or(n.FinishLostDrops(t.Context(), noPurges), n.Owner().TakeOver(t.Context(), 0)), "")
 		n.recordVersion(t)
 		if active := c.start().view.ClusterVersion(); active != version.V5 {
 			t.Errorf("a node with a new folder is at version %d", active)

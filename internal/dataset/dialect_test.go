@@ -1,11 +1,14 @@
 package dataset
 
 import (
+	"context"
 	"errors"
 	"testing"
 
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
 	"github.com/lanternwatch/shardlog/internal/base/version"
+	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/sql"
 	"github.com/lanternwatch/shardlog/internal/writer"
@@ -26,6 +29,17 @@ func TestADeleteIsStoredInTheCurrentDialect(t *testing.T) {
 	})
 }
 
+// unfinalizedLog stores batches as cluster version 3 wrote them.
+type unfinalizedLog struct{ log.Log }
+
+func (l unfinalizedLog) Append(ctx context.Context, to logtypes.Shard, encoded []byte) (log.Appended, error) {
+	record := must(shard.Decode(encoded))
+	if r, isData := record.(*shard.Data); isData {
+		r.Finalized = false
+	}
+	return l.Log.Append(ctx, to, shard.Encode(record))
+}
+
 // Before version 4, IS NOT NULL left the events whose field is an object. A repeat of such a delete must not take them.
 func TestARepeatByPositionsIsNotReadInALaterDialect(t *testing.T) {
 	for _, upgrade := range []string{"before the batch", "before the delete", "after the delete"} {
@@ -35,6 +49,9 @@ func TestARepeatByPositionsIsNotReadInALaterDialect(t *testing.T) {
 				active = version.V4
 			}
 			s.ClusterVersion = func() version.Cluster { return active }
+			if active == version.V3 {
+				s.Log = unfinalizedLog{s.Log}
+			}
 			batch := shard.Batch{Key: shard.KeyOf("fields"), Keyed: true}
 			fields := []shard.Field{{Name: "error", Types: shard.String}, {Name: "error.code", Types: shard.Number}, {Name: "n", Types: shard.Number}}
 			must(s.Save(ctx, id, must(s.Route(ctx, id, batch.Key)), writer.Block{Bytes: []byte("x"), Upload: shard.Upload{Rows: 1}, Batches: []shard.Batch{batch}, Fields: fields}))

@@ -69,7 +69,7 @@ func (n *Node) build(ctx context.Context, batches []*batch) (*writer.Block, erro
 
 	events := builders.Get()
 	defer putBuilder(events)
-	marks := marker{writesMarks: n.datasets.WritesMarks()}
+	var marks marker
 	if err := n.parseAll(events, batches, work, &marks); err != nil {
 		return nil, err
 	}

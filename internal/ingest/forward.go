@@ -10,7 +10,6 @@ import (
 	"github.com/lanternwatch/shardlog/client/affinity"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
-	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/base/wire"
 	"github.com/lanternwatch/shardlog/internal/event"
 	"github.com/lanternwatch/shardlog/internal/idempotency"
@@ -30,7 +29,7 @@ import (
 const (
 	methodForward = "ingest.forward.1"
 	// methodForwardIdentified is for a key that is a hash of the request. It has the batch's
-	// EventIdentity before the rest, which may be zero only from cluster version 4. Its reply ends with the rows left out.
+	// EventIdentity before the rest, which may be zero. Its reply ends with the rows left out.
 	methodForwardIdentified = "ingest.forward-identified.1"
 	// maxForwardBytes is about where sending a body again costs what its own block would.
 	maxForwardBytes = affinity.MaxBodyBytes
@@ -49,7 +48,7 @@ const (
 	codeDeclined = rpc.CodeUser
 	// codeCordoned means the same, and that it wants no more batches.
 	codeCordoned = rpc.CodeUser + 1
-	// codeShed means the same as codeDeclined, and that the sender is to be told so. It needs cluster version 4.
+	// codeShed means the same as codeDeclined, and that the sender is to be told so.
 	codeShed = rpc.CodeUser + 2
 )
 
@@ -164,7 +163,7 @@ func (n *Node) forward(ctx context.Context, addr string, b *batch) (Receipt, err
 	}
 	began, end := time.Now(), n.watchGatherer(addr)
 	method, head := methodForward, []byte(nil)
-	if !b.identity.isZero() || b.keyIsHash && n.datasets.WritesMarks() {
+	if !b.identity.isZero() || b.keyIsHash {
 		method, head = methodForwardIdentified, wire.AppendBytes(wire.AppendString(nil, b.identity.Field), b.identity.IDs)
 		head = append(head, b.identity.Scope[:]...)
 	}
@@ -283,7 +282,7 @@ func (n *Node) serveForward(ctx context.Context, r *wire.Reader, identity *Event
 		return rpc.Reply{}, err
 	}
 	receipt, err := n.gather(ctx, b, sent)
-	if isShed(err) && err != memory.ErrExhausted && n.datasets.ClusterVersion() >= version.V4 {
+	if isShed(err) && err != memory.ErrExhausted {
 		return rpc.Reply{}, rpc.Errorf(codeShed, "the gatherer is overloaded")
 	}
 	if err != nil {

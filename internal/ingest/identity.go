@@ -147,11 +147,8 @@ func (n *Node) resolveClaims(ctx context.Context, b *batch) (Receipt, error) {
 	if b.isAllRepeats() {
 		return n.answerAllRepeats(ctx, b)
 	}
-	if len(b.claims.Saved) > 0 && !n.datasets.WritesMarks() {
-		err = n.datasets.NoteLeftOut(ctx, b.dataset, b.Key)
-	}
 	b.dropBlock()
-	return Receipt{}, err
+	return Receipt{}, nil
 }
 
 // findSavedEvents adds to b.claims.Saved.

@@ -47,9 +47,7 @@ func (b *batch) mark() block.Mark {
 
 // marker does that for the batches of one block.
 type marker struct {
-	// writesMarks is false before cluster version 4.
-	writesMarks bool
-	seen        map[shard.EventID]bool
+	seen map[shard.EventID]bool
 	// leftOut has the rows that are saved already, or are in the block twice. It is nil if there are none.
 	leftOut []bool
 }
@@ -69,7 +67,7 @@ func (m *marker) note(b *batch, events *block.Builder) {
 	if ids != nil {
 		m.leaveOutRepeats(b, events, ids, aliases)
 	}
-	if m.writesMarks && b.needsMarks() {
+	if b.needsMarks() {
 		m.addMarks(b, events, ids)
 	}
 }
@@ -128,7 +126,7 @@ func (m *marker) describe(out *writer.Block, batches []*batch) {
 		if len(b.claims.Events) > 0 {
 			out.Version = min(cmp.Or(out.Version, b.version), b.version)
 		}
-		if !m.writesMarks || !b.needsMarks() {
+		if !b.needsMarks() {
 			continue
 		}
 		if out.Marks == nil {

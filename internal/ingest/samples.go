@@ -232,9 +232,6 @@ func (s *sampleDatasets) note(id shard.DatasetID, takes bool) {
 
 // admitSamples keeps samples out of a dataset that is in use for other events, whose counts they would change.
 func (n *Node) admitSamples(ctx context.Context, id shard.DatasetID) error {
-	if n.datasets.ClusterVersion() < version.V4 {
-		return apierr.New(apierr.Unavailable, "metrics need cluster version 4: run 'shardlog upgrade finalize'").After(5 * time.Second)
-	}
 	took, isDue := n.sampleDatasets.recall(id)
 	if !isDue {
 		return nil

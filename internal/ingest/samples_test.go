@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
 	"github.com/lanternwatch/shardlog/internal/base/version"
@@ -26,16 +25,6 @@ func sampleRequest(id string, millis int64) Request {
 	r := request("", "")
 	r.Format, r.Body, r.Text, r.Tally = event.RemoteWrite1, new(bytes.Buffer), w.Bytes(), new(samples.Tally)
 	return r
-}
-
-func TestSamplesAreRefusedUntilVersion4(t *testing.T) {
-	simtime.Test(t, func(t *testing.T) {
-		c := newCluster(t)
-		wantCode(t, c.node(Config{ClusterVersion: func() version.Cluster { return version.V3 }}), acme, sampleRequest("a", 1), apierr.Unavailable)
-		if _, blocks := c.saved(); blocks != 0 {
-			t.Errorf("%d blocks were saved", blocks)
-		}
-	})
 }
 
 func TestSamplesThatComeTogetherWithEventsAndBadSamplesAreEachSavedAsWhatTheyAre(t *testing.T) {

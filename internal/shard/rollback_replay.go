@@ -23,20 +23,6 @@ type Vintage struct {
 	Arrived logtypes.Time
 }
 
-// VintageOf describes batches that are saved in an epoch. now stands for the arrival of those that have no date.
-func VintageOf(e Epoch, batches []Batch, now logtypes.Time) (all Vintage) {
-	for _, b := range batches {
-		v := Vintage{Epoch: e, Latest: cmp.Or(b.Date.Latest, now), Arrived: cmp.Or(b.Date.Earliest, now)}
-		if b.Keyed && b.KeyTime != 0 {
-			v.Earliest, v.Latest = b.KeyTime, b.KeyTime
-		} else if !b.Keyed && b.Source == nil {
-			v.Earliest = v.Arrived
-		}
-		all = all.with(v)
-	}
-	return all
-}
-
 func (v Vintage) with(other Vintage) Vintage {
 	if v.Epoch == 0 {
 		return other

@@ -8,7 +8,6 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
-	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
@@ -66,7 +65,7 @@ func (c *Client) admitStock(ctx context.Context, tenant shard.TenantID, to logty
 
 // Crowding returns that of a shard's log node, for a call that is about to be made. Without an answer there counts as being room.
 func (c *Client) Crowding(ctx context.Context, at logtypes.Shard) shard.Crowding {
-	if c.ClusterVersion() < version.V4 || !c.callWatch.looks(1) {
+	if !c.callWatch.looks(1) {
 		return 0
 	}
 	ctx, cancel := context.WithTimeout(ctx, crowdingTimeout)

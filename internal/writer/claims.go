@@ -98,7 +98,7 @@ func claimParts(id shard.DatasetID, to logtypes.Shard, blob shard.BlobID, b *Blo
 		batch := &b.Batches[i]
 		claim := shard.BatchClaim{Date: batch.Date, Abandoned: claims.abandoned, Times: claims.times, Claimant: shard.Claimant{
 			Key: batch.Key, Content: batch.Content, Shard: to, Blob: blob,
-			KeyWasNew: claims.patience > 0, Arrival: claims.arrival, At: shard.ThisPosition, Marked: b.Marks != nil,
+			Arrival: claims.arrival, At: shard.ThisPosition, Marked: b.Marks != nil,
 		}}
 		add := func(ids int) {
 			if len(parts) == 0 || parts[len(parts)-1].events+ids > shard.MaxClaimed {

@@ -61,8 +61,6 @@ type Config struct {
 // Client is safe for concurrent use.
 type Client struct {
 	Config
-	// epoch is the last shard.Epoch that a batch has named and a shard has confirmed.
-	epoch      atomic.Uint64
 	isUpgraded atomic.Bool
 	started    time.Time
 	lastStamp  atomic.Pointer[seenStamp]

@@ -279,7 +279,7 @@ func (f *fateFinder) trustReceipts(ctx context.Context) error {
 // does so only if their claims may have gone within their window, or if a receipt shows a batch with them, and nothing tells where they are.
 func (f *fateFinder) findTimeless(ctx context.Context) error {
 	rows := f.openRows(func(r *repeatedRow) bool { return r.hasID() && r.isTimeless && !r.isUnmarked() })
-	if len(rows) == 0 || !f.WritesMarks() {
+	if len(rows) == 0 {
 		return nil
 	}
 	home, err := f.askForgotten(ctx, f.id, f.Layout.Home(f.id))
@@ -336,7 +336,7 @@ func (f *fateFinder) findByValues(ctx context.Context) error {
 		}
 		if equal >= owed[equalRowsKey{sought[i], row.hasID()}] {
 			row.settle(Kept)
-		} else if equal > 0 || row.hasID() && row.time == anyArrival && !f.WritesMarks() { // Nothing tells whether it is this one that is gone.
+		} else if equal > 0 { // Nothing tells whether it is this one that is gone.
 			row.settle(Removed)
 		}
 	}

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
-	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/shard"
@@ -19,9 +18,6 @@ import (
 const arrivalSlack = 3 * clock.MaxLife
 
 var errEpochChanged = errors.New("a recovery is under way")
-
-// WritesMarks reports whether the cluster's version allows marks.
-func (c *Client) WritesMarks() bool { return c.ClusterVersion() >= version.V4 }
 
 // knownForgotten returns what a shard has last said. The shard checks all of it, so a stale answer only costs a retry.
 func (k *knowledge) knownForgotten(s logtypes.Shard) *shard.AskForgotten {

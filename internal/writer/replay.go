@@ -6,7 +6,6 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
-	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
@@ -62,28 +61,4 @@ func (c *Client) checkReplacement(ctx context.Context, id shard.DatasetID) error
 		return c.checkSalvaged(ctx, id, guard)
 	}
 	return c.CheckKeyTime(ctx, keyTime, guard, c.Layout.Home(id))
-}
-
-// vintage dates a block for the nodes of cluster version 3, which repeat deletes by time. It is nil once none can run.
-// It checks the sender's epoch against the log, since blocks of different epochs are never merged.
-func (c *Client) vintage(ctx context.Context, to logtypes.Shard, r *shard.Data) (*shard.Vintage, error) {
-	e := r.Clearance.Epoch
-	switch {
-	case c.ClusterVersion() >= version.V4:
-		return nil, nil
-	case e == 0:
-		return &shard.Vintage{}, nil
-	case uint64(e) != c.epoch.Load():
-		var q shard.AskGuard
-		if _, err := shard.Ask(ctx, c.Log, to, &q); err != nil || q.Epoch != e {
-			return &shard.Vintage{}, err
-		}
-		c.epoch.Store(uint64(e))
-	}
-	batches := r.Batches
-	if r.Replaces != nil {
-		key := clock.ArrivalOf(ctx).Key
-		batches = []shard.Batch{{Keyed: key != "", KeyTime: clock.KeyTime(key), Date: r.Replaces.Call.Date}}
-	}
-	return new(shard.VintageOf(e, batches, c.LogTime())), nil
 }

@@ -87,8 +87,7 @@ func (c *Client) Save(ctx context.Context, id shard.DatasetID, to logtypes.Shard
 	}
 	defer end()
 	k := c.knowledge(id)
-	record := shard.Data{Dataset: id, Batches: b.Batches, Block: b.Upload, KeyWindow: c.KeyWindow, Replaces: b.replaces}
-	record.Finalized = c.ClusterVersion() >= version.V4
+	record := shard.Data{Dataset: id, Batches: b.Batches, Block: b.Upload, KeyWindow: c.KeyWindow, Replaces: b.replaces, Finalized: true}
 	record.Block.Bytes = uint32(len(b.Bytes))
 	admitted := b.isRepeat
 	var outcome shard.Outcome
@@ -98,10 +97,6 @@ func (c *Client) Save(ctx context.Context, id shard.DatasetID, to logtypes.Shard
 		}
 		record.Version = cmp.Or(b.Version, c.ClusterVersion())
 		record.Clearance, err = c.clearance(ctx, id, k, to, &b)
-		if err != nil {
-			return Saved{}, err
-		}
-		record.Vintage, err = c.vintage(ctx, to, &record)
 		if err != nil {
 			return Saved{}, err
 		}

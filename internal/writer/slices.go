@@ -54,7 +54,7 @@ type Way struct {
 // ReserveForSlices is ReserveKey for a request that is about to be saved in slices, and whose key was just found to have no receipt.
 // If the request has been saved whole, with that mark, the receipt says this instead.
 func (c *Client) ReserveForSlices(ctx context.Context, id shard.DatasetID, key shard.Key, whole block.Mark, way Way) error {
-	if !c.WritesMarks() || len(way.Times) == 0 {
+	if len(way.Times) == 0 {
 		return c.ReserveKey(ctx, id, key, way.InSlices)
 	}
 	owner, err := c.Route(ctx, id, key)

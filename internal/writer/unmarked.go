@@ -18,7 +18,7 @@ func noteKey(key shard.Key, subject string) shard.Key {
 
 func leftOutKey(key shard.Key) shard.Key { return noteKey(key, "left out") }
 
-// NoteLeftOut must precede the receipt of a batch that leaves events to others, unless it adds a block with marks.
+// NoteLeftOut must precede the receipt of a batch that leaves all of its events to others.
 func (c *Client) NoteLeftOut(ctx context.Context, id shard.DatasetID, key shard.Key) error {
 	if _, known, err := c.Receipt(ctx, id, key); known || err != nil { // the other may be an earlier try, which has them all
 		return err
@@ -29,11 +29,9 @@ func (c *Client) NoteLeftOut(ctx context.Context, id shard.DatasetID, key shard.
 
 // savedAllUnmarked reports whether a batch has itself saved all of its events, and without marks.
 func (c *Client) savedAllUnmarked(ctx context.Context, id shard.DatasetID, h *Holder) (bool, error) {
-	if c.WritesMarks() {
-		q := shard.AskForgotten{Dataset: id, KeyWindow: c.KeyWindow}
-		if _, err := shard.Ask(ctx, c.Log, h.Shard, &q); err != nil || q.FirstMarked != 0 && q.FirstMarked <= h.Position {
-			return false, err
-		}
+	q := shard.AskForgotten{Dataset: id, KeyWindow: c.KeyWindow}
+	if _, err := shard.Ask(ctx, c.Log, h.Shard, &q); err != nil || q.FirstMarked != 0 && q.FirstMarked <= h.Position {
+		return false, err
 	}
 	_, leftOut, err := c.Receipt(ctx, id, leftOutKey(h.Key))
 	return !leftOut && err == nil, err

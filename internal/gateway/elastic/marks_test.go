@@ -1,9 +1,12 @@
 package elastic
 
 import (
+	"bytes"
+	"compress/gzip"
 	"context"
-	"log/slog"
+	"encoding/json"
 	"net/http"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -13,11 +16,8 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
-	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
 	"github.com/lanternwatch/shardlog/internal/block"
-	"github.com/lanternwatch/shardlog/internal/clock/clocktest"
-	"github.com/lanternwatch/shardlog/internal/ingest"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/quota"
@@ -118,40 +118,34 @@ func TestAPausedBlockIsNotAddedAfterItsClaimWasForgotten(t *testing.T) {
 	}
 }
 
-func (f *fleet) addAtVersion3() *ledger {
-	config := ingest.Config{Log: f.logs, Blobs: f.blobs, Shards: 4, Clock: clocktest.Run(f.t, 0), ClusterVersion: func() version.Cluster { return version.V3 }}
-	return &ledger{Node: ingest.New(config, slog.New(slog.DiscardHandler), nil), saved: map[string]int{}, lose: -1}
+// version3Fleet has the records and the blocks that a node of cluster version 3 left, on a log node of so many bytes.
+func version3Fleet(t *testing.T, name string, logBytes int64) *fleet {
+	var stored struct {
+		Records [4][][]byte
+		Blobs   map[string][]byte
+	}
+	packed := orPanic(os.ReadFile("testdata/stored/version3-" + name + ".json.gz"))
+	orPanic(0, json.NewDecoder(orPanic(gzip.NewReader(bytes.NewReader(packed)))).Decode(&stored))
+	f, room := newFleet(t), shard.NewLedger(logBytes)
+	f.logs = logtest.New(func(s logtypes.Shard) log.Machine { return room.NewMachine(fleetLayout, s) })
+	for s, records := range stored.Records {
+		for _, record := range records {
+			orPanic(f.logs.Append(t.Context(), logtypes.Shard(s), record))
+		}
+	}
+	for name, data := range stored.Blobs {
+		orPanic(0, f.blobs.Put(t.Context(), name, data))
+	}
+	time.Sleep(time.Minute)
+	return f
 }
 
-func TestNothingIsMarkedBeforeVersion4AndIDsStillCountOnce(t *testing.T) {
+// The documents below 5,000 came in hundreds, of which the first half had times. Some of their claims are thinned.
+// Then came 4999 and 5000 with a line 5001, a delete of 4998, and 4997 and 4998 again.
+func TestIDsOfVersion3StillCountOnce(t *testing.T) {
 	simtime.Test(t, func(t *testing.T) {
-		f, room := newFleet(t), shard.NewLedger(1<<20)
-		f.logs = logtest.New(func(s logtypes.Shard) log.Machine { return room.NewMachine(fleetLayout, s) })
-		before := f.addAtVersion3()
-		for from := 0; from < 5000; from += 100 { // Some of these claims are thinned.
-			f.wantDoubted(before, timedDocuments(between(from, from+50)...)+documents(between(from+50, from+100)...))
-		}
-		f.wantDoubted(before, documents(4999, 5000)+timedLines(5001))
-		f.deleteWhere(before, "id = 4998")
-		f.wantDoubted(before, documents(4997, 4998), 4998)
-		for s, entries := range f.records() {
-			for _, e := range entries {
-				switch r := orPanic(shard.Decode(e.Record)).(type) {
-				case *shard.Data:
-					stored, err := f.blobs.Get(t.Context(), r.Block.Blob.Name(logtypes.Shard(s)), 0, int64(r.Block.Bytes))
-					if r.Marks != nil || err == nil && orPanic(block.Open(stored)).MarkedRows() > 0 {
-						t.Fatalf("the last release can't read %+v", r)
-					}
-				case *shard.Claim:
-					if r.Batches[0].Marked {
-						t.Fatalf("the last release can't read %+v", r)
-					}
-				case *shard.FenceClaims, *shard.NoteSurvivors:
-					t.Fatalf("the last release can't read %+v", r)
-				}
-			}
-		}
-		for i, node := range []*ledger{before, f.add(quota.Limits{})} {
+		f := version3Fleet(t, "thinned", 1<<20)
+		for i, node := range []*ledger{f.addAtVersion4(), f.add(quota.Limits{})} {
 			resent := timedDocuments(between(0, 50)...) + documents(between(50, 100)...) + documents(4998, 4999)
 			f.wantDoubted(node, resent+timedDocuments(6000+i)+documents(7000+i), 4998)
 			f.wantDoubted(node, documents(4999, 5000)+timedLines(5001))
@@ -232,14 +226,11 @@ func TestAnIndexThatIsOnlyInTheLastSliceCountsOnceOnALargerNode(t *testing.T) {
 // The log has no room for claims, so only the receipts of version 3 are left.
 func TestARetryAfterTheUpgradeCountsOnceWithoutItsClaims(t *testing.T) {
 	simtime.Test(t, func(t *testing.T) {
-		f, room := newFleet(t), shard.NewLedger(2<<10)
-		f.logs = logtest.New(func(s logtypes.Shard) log.Machine { return room.NewMachine(fleetLayout, s) })
-		requests := []string{timedDocuments(between(0, 10)...), timedDocuments(10), documents(between(11, 30)...), documents(between(30, 50)...)}
-		for _, node := range []*ledger{f.addAtVersion3(), f.add(quota.Limits{})} {
-			for _, body := range requests {
-				f.wantDoubted(node, body)
-			}
-			f.wantOnce(between(0, 50))
+		f := version3Fleet(t, "unclaimed", 2<<10)
+		node := f.add(quota.Limits{})
+		for _, body := range []string{timedDocuments(between(0, 10)...), timedDocuments(10), documents(between(11, 30)...), documents(between(30, 50)...)} {
+			f.wantDoubted(node, body)
 		}
+		f.wantOnce(between(0, 50))
 	})
 }
