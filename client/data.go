@@ -161,7 +161,7 @@ type Stats struct {
 
 // Query runs a query.
 func (c *Client) Query(ctx context.Context, q Query) (*Answer, error) {
-	timeout := cmp.Or(q.Timeout, 30*time.Second)
+	timeout := cmp.Or(q.Timeout, defaultTimeout)
 	k := call{method: http.MethodPost, path: "/v1/query", isRead: true, extraTime: timeout}
 	request := map[string]any{"sql": q.SQL, "allow_partial": q.AllowPartial, "timeout": timeout.String()}
 	if !q.Now.IsZero() {
@@ -184,6 +184,9 @@ func (c *Client) Query(ctx context.Context, q Query) (*Answer, error) {
 	}
 	return &a, nil
 }
+
+// defaultTimeout is the cluster's, for a query or a delete that gives none.
+const defaultTimeout = 30 * time.Second
 
 // Settings of a dataset. In a change, a zero field keeps its value.
 type Settings struct {

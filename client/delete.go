@@ -36,7 +36,7 @@ func (c *Client) DeleteEvents(ctx context.Context, dataset string, d Deletion) (
 
 // DeleteWithWarnings is DeleteEvents, and also tells of events that were saved meanwhile and may have been missed.
 func (c *Client) DeleteWithWarnings(ctx context.Context, dataset string, d Deletion) (positions map[int]uint64, warnings []string, err error) {
-	k := call{method: http.MethodPost, path: datasetPath(dataset) + "/deletes", unacknowledged: d.Key == "", extraTime: d.Timeout, header: http.Header{
+	k := call{method: http.MethodPost, path: datasetPath(dataset) + "/deletes", unacknowledged: d.Key == "", extraTime: cmp.Or(d.Timeout, defaultTimeout), header: http.Header{
 		"Idempotency-Key": {cmp.Or(d.Key, NewKey())},
 	}}
 	request := struct {
@@ -64,7 +64,7 @@ type Matches struct {
 // CountMatches is a delete's dry run. It is refused as the delete would be, and
 // changes nothing. A timeout of zero leaves the deletion's.
 func (c *Client) CountMatches(ctx context.Context, dataset string, d Deletion, timeout time.Duration) (Matches, error) {
-	timeout = cmp.Or(timeout, d.Timeout, 30*time.Second)
+	timeout = cmp.Or(timeout, d.Timeout, defaultTimeout)
 	k := call{method: http.MethodPost, path: datasetPath(dataset) + "/deletes", extraTime: timeout}
 	var m Matches
 	err := c.callJSON(ctx, k, map[string]any{"where": d.Where, "force": d.Force, "dry_run": true, "timeout": timeout.String()}, &m)

@@ -8,9 +8,11 @@ import (
 	"maps"
 	"math/rand/v2"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/rpc"
 	"github.com/lanternwatch/shardlog/internal/sql"
@@ -93,7 +95,7 @@ func NewDryRunner(pool *rpc.Pool, members []Member) *DryRunner {
 func (r *DryRunner) SetMembers(members []Member) { r.members.Store(&members) }
 
 // DryRun gives the count to the first query node that answers a ping, so that one which is paused does not use up ctx's time.
-// A silent node's ping stays open, since that node may be the only one. The count fails early only if every node has failed.
+// A silent node is still awaited, since it may be the only one. The count fails early only if every node has failed.
 func (r *DryRunner) DryRun(ctx context.Context, d DryRun) (Matches, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -106,10 +108,7 @@ func (r *DryRunner) DryRun(ctx context.Context, d DryRun) (Matches, error) {
 	err := errors.New("the cluster has none")
 	for failed := 0; failed < len(members) && ctx.Err() == nil; {
 		if len(unasked) > 0 {
-			go func(addr string) {
-				_, err := r.pool.Call(ctx, addr, methodPing)
-				pongs <- pong{addr, err}
-			}(members[unasked[0]].Addr)
+			go func(addr string) { pongs <- pong{addr, r.awaitPong(ctx, addr)} }(members[unasked[0]].Addr)
 			unasked = unasked[1:]
 		}
 		select {
@@ -131,6 +130,16 @@ func (r *DryRunner) DryRun(ctx context.Context, d DryRun) (Matches, error) {
 		}
 	}
 	return Matches{}, cmp.Or[error](context.Cause(ctx), apierr.New(apierr.Unavailable, "no query node could count the events: %v", err))
+}
+
+// awaitPong gives up on a node only if it is not running, or ctx ends.
+func (r *DryRunner) awaitPong(ctx context.Context, addr string) error {
+	for {
+		_, err := r.pool.Call(ctx, addr, methodPing)
+		if !errors.Is(err, rpc.ErrUnreachable) || errors.Is(err, syscall.ECONNREFUSED) || !beat.Sleep(ctx, pingPatience/4) {
+			return err
+		}
+	}
 }
 
 func (r *DryRunner) call(ctx context.Context, addr string, d DryRun) (reply dryRunReply, err error) {

@@ -15,20 +15,14 @@ import (
 
 var dryRunTransport = rpc.Config{Cluster: "test", Secret: "secret"}
 
-// stallingNode answers pings once awake is closed. Its count is the whole seconds that it was given.
+// stallingNode takes connections once awake is closed. Its count is the whole seconds that it was given.
 func stallingNode(t *testing.T, awake <-chan struct{}) Member {
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
 	server := rpc.NewServer(dryRunTransport, slog.New(slog.DiscardHandler))
-	server.Handle(methodPing, func(ctx context.Context, _ []byte) ([]byte, error) {
-		select {
-		case <-awake:
-		case <-ctx.Done():
-		}
-		return nil, ctx.Err()
-	})
+	server.Handle(methodPing, func(context.Context, []byte) ([]byte, error) { return nil, nil })
 	server.Handle(methodDryRun, func(_ context.Context, body []byte) ([]byte, error) {
 		var d DryRun
 		if err := json.Unmarshal(body, &d); err != nil {
@@ -37,7 +31,14 @@ func stallingNode(t *testing.T, awake <-chan struct{}) Member {
 		return json.Marshal(dryRunReply{Matches: Matches{Matched: int64(d.Timeout.Seconds())}})
 	})
 	var serving sync.WaitGroup
-	serving.Go(func() { _ = server.Serve(t.Context(), l) })
+	serving.Go(func() {
+		defer l.Close()
+		select {
+		case <-awake:
+			_ = server.Serve(t.Context(), l)
+		case <-t.Context().Done():
+		}
+	})
 	t.Cleanup(serving.Wait)
 	return Member{Addr: l.Addr().String()}
 }
@@ -54,7 +55,7 @@ func TestADryRunSpendsItsCallersTime(t *testing.T) {
 	}
 	silent, stalled := stallingNode(t, never), stallingNode(t, late)
 
-	time.AfterFunc(3*pingPatience, func() { close(late) })
+	time.AfterFunc(6*time.Second, func() { close(late) }) // The pool gives up on a handshake sooner.
 	if got, err := run(5*time.Minute, silent, stalled); err != nil || got.Matched < 60 || got.Matched >= 299 {
 		t.Errorf("after a stall of every node, one was given %d s of 300: %v", got.Matched, err)
 	}

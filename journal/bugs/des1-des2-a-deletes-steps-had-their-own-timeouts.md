@@ -3,7 +3,7 @@
 - Status: fixed
 - Kind: refusal of ordinary use
 - Found by: a model's outside review
-- Test: `TestADryRunSpendsItsCallersTime` in internal/query, and `TestEveryStepOfADeleteHasItsCallersDeadline` in internal/api
+- Test: `TestADryRunSpendsItsCallersTime` in internal/query, `TestEveryStepOfADeleteHasItsCallersDeadline` in internal/api, and `TestATryOutlastsItsDeletesTimeout` in client
 - Cost: a delete whose checks take all of its time now fails after 30 s, where it failed after 20
 
 **How it showed.** A dry run with a timeout of 60 s got 503 after a stall of 1 s (DES1). One with 120 s got 503 after 20 s, if its checks needed a long scan (DES2). DES2 also failed CI once.
@@ -12,7 +12,9 @@
 
 **Fix.** The call has one deadline, from its `timeout`, which a real delete now takes too. All four constants are gone. Silence has another node pinged beside the first, and only the failure of every node ends a count early.
 
-**What stays.** A delete must reach its shards within the life of a call, which is at most 2 minutes, so that a late try can't strike after its repeat. A node that is silent for 20 s counts as failed, as it does for every call between nodes.
+**What stays.** A delete must reach its shards within the life of a call, which is at most 2 minutes, so that a late try can't strike after its repeat.
+
+**Two gaps in the first fix,** which a model's outside test found. The pool of connections gives up on a silent node after 4 s, and that ended the count (CLI4). A node is now pinged again until it answers, refuses the connection, or the time is up. And the Go client gave a delete without a timeout only the 15 s of a try (CLI3).
 
 **The same elsewhere.** The other calls that take a caller's timeout are queries, which already had one deadline. The fixed timeouts of writes and of changes to datasets bound calls that take none.
 
