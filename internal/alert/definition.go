@@ -12,12 +12,16 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
+	"maps"
 	"regexp"
 	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/alert/notify"
+	"github.com/lanternwatch/shardlog/internal/alert/template"
 	"github.com/lanternwatch/shardlog/internal/base/access"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/duration"
@@ -227,6 +231,9 @@ type schedule struct {
 	labelsJSON, annotationsJSON string
 	formerlyRead, formerSources []string
 	formerLabels                []uint64
+	// quotedLabels has the names of the own labels of a rule in PromQL that its annotations mention. keepsHidden is set from cluster version 5.
+	quotedLabels []string
+	keepsHidden  atomic.Bool
 	// within is set while a rule is tried for a token that is limited to datasets.
 	within access.Datasets
 
@@ -256,6 +263,9 @@ func parseSchedule(stored string) (*schedule, error) {
 	s.labelsJSON = s.labels.withoutRow()
 	if len(d.Annotations) > 0 {
 		s.annotationsJSON = encodeObject(d.Annotations)
+	}
+	if s.isPromQL() && template.HasActions(s.annotationsJSON) {
+		s.quotedLabels = slices.DeleteFunc(slices.Sorted(maps.Keys(d.Labels)), func(name string) bool { return !strings.Contains(s.annotationsJSON, name) })
 	}
 	if needsExpansion(d.Annotations) {
 		s.annotationsJSON = notify.MarkTemplates(s.annotationsJSON)

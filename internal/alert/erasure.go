@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/alert/notify"
+	"github.com/lanternwatch/shardlog/internal/alert/template"
 	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/rules"
@@ -327,7 +328,7 @@ func (r *runner) endErasedAlerts(ctx context.Context, rule *rules.Rule, s *sched
 	suspects := map[uint64]sighting{}
 	for i, a := range rule.Alerts {
 		if seen := min(a.Since, rule.Now); seen <= r.erasure.deletes.Add(e.erasureTiming.spread) { // resuming moves Since
-			suspects[uint64(i)] = sighting{decodeLabels(a.Labels), seen}
+			suspects[uint64(i)] = sighting{decodeLabels(a.Labels), seen, notify.HiddenLabels(a.Values)}
 		}
 	}
 	erased, searchErr := search.withoutDeletedValues(ctx, s, suspects)
@@ -384,7 +385,7 @@ func (r *runner) endErasedAlerts(ctx context.Context, rule *rules.Rule, s *sched
 	return r.recordErasure(record)
 }
 
-// isErasureOverdue reports whether alerts can wait no longer for an answer. Before cluster version 4 they wait for good.
+// isErasureOverdue reports whether alerts can wait no longer for an answer.
 func (r *runner) isErasureOverdue(ctx context.Context) bool {
 	e := r.directory.evaluator
 	return ctx.Err() == nil && e.clock.now() >= r.erasure.giveUp
@@ -450,7 +451,7 @@ func (r *runner) eraseChanges(ctx context.Context, rule *rules.Rule, s *schedule
 				}
 				ofAnAlert := change.State == rules.Firing || change.State == rules.Resolved
 				if ofAnAlert && !firedLater[notify.PlainLabels(change.Labels)] && after > r.erasure.checked && after <= through && !rule.Owes(after, change) {
-					suspects[after] = sighting{decodeLabels(change.Labels), cmp.Or(change.Start, set.Now)}
+					suspects[after] = sighting{decodeLabels(change.Labels), cmp.Or(change.Start, set.Now), notify.HiddenLabels(change.Values)}
 				}
 			}
 		}
@@ -483,6 +484,9 @@ func (l *labelSearch) withoutDeletedValues(ctx context.Context, s *schedule, cha
 				missing[text], names[name] = true, true
 			}
 		}
+		for _, label := range seen.hidden {
+			missing[label.Text], names[label.Name] = true, true
+		}
 	}
 	err := l.removeFound(ctx, s, names, missing)
 	if err != nil {
@@ -492,7 +496,7 @@ func (l *labelSearch) withoutDeletedValues(ctx context.Context, s *schedule, cha
 	}
 	var erased []rules.ErasedChange
 	for _, seq := range slices.Sorted(maps.Keys(changes)) {
-		labels, changed := changes[seq].labels, false
+		labels, changed := changes[seq].labels, slices.ContainsFunc(changes[seq].hidden, func(p template.Pair) bool { return missing[p.Text] })
 		for name, text := range labels {
 			if missing[text] {
 				labels[name], changed = erasedLabel, true

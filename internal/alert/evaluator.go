@@ -17,6 +17,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/stall"
+	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/control"
 	"github.com/lanternwatch/shardlog/internal/disk"
 	"github.com/lanternwatch/shardlog/internal/log"
@@ -47,12 +48,14 @@ type Config struct {
 	View   *control.View
 	Peers  *Peers
 	// Server gets the evaluator's handlers.
-	Server   *rpc.Server
-	Queries  Queries
-	PromQL   PromQL
-	Notifier *notify.Client
-	Clock    Clock
-	Hurry    bool
+	Server  *rpc.Server
+	Queries Queries
+	PromQL  PromQL
+	// MetricsOf returns the metrics that an expression selects by name.
+	MetricsOf func(promql string) []string
+	Notifier  *notify.Client
+	Clock     Clock
+	Hurry     bool
 	// Muted holds back what is undelivered, and silences what begins.
 	Muted bool
 	// Dir is the node's folder.
@@ -167,6 +170,10 @@ func (e *Evaluator) Run(ctx context.Context) error {
 		e.followTenants()
 		e.decide(ctx)
 	}
+}
+
+func (e *Evaluator) isAtV5() bool {
+	return e.cfg.View != nil && e.cfg.View.ClusterVersion() >= version.V5
 }
 
 func (e *Evaluator) cordoned() bool { return e.cfg.Cordoned != nil && e.cfg.Cordoned() }
@@ -349,6 +356,9 @@ func (e *Evaluator) handleTry(ctx context.Context, request tryRequest) (tryReply
 		if doubt != nil {
 			err = apierr.New(apierr.BadQuery, "%v", doubt)
 		}
+	}
+	if err == nil && s.isPromQL() {
+		err = e.checkAlertMetrics(ctx, queryTenant(request.Tenant), s.promql, now.Std())
 	}
 	if err != nil {
 		return tryReply{Refusal: apierr.From(err)}, ctx.Err()

@@ -7,11 +7,13 @@ import (
 	"math"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/lanternwatch/shardlog/internal/alert/notify"
+	"github.com/lanternwatch/shardlog/internal/alert/template"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/duration"
 	"github.com/lanternwatch/shardlog/internal/base/value"
@@ -121,4 +123,36 @@ func seriesColumns(rows [][]value.Value) (columns []Column) {
 		columns = append(columns, Column{Name: name, Key: true})
 	}
 	return columns
+}
+
+// quotedAndOwn returns those of a series's labels that the rule has too, and that its annotations may quote. As in Prometheus, those see the series's.
+func (s *schedule) quotedAndOwn(series map[string]string) (quoted []template.Pair) {
+	for i := 0; i < len(s.quotedLabels) && s.keepsHidden.Load(); i++ {
+		if name := s.quotedLabels[i]; series[name] != "" {
+			quoted = append(quoted, template.Pair{Name: name, Text: series[name]})
+		}
+	}
+	return quoted
+}
+
+// ownAlertMetrics are those that Prometheus makes of its alerts.
+var ownAlertMetrics = []string{"ALERTS", "ALERTS_FOR_STATE"}
+
+// checkAlertMetrics refuses a rule that reads one of those, unless a Prometheus has sent it.
+func (e *Evaluator) checkAlertMetrics(ctx context.Context, tenant query.Tenant, q promQuery, now time.Time) error {
+	for _, name := range ownAlertMetrics {
+		if !strings.Contains(q.text, name) || !slices.Contains(e.cfg.MetricsOf(q.text), name) {
+			continue
+		}
+		isAbsentFor := func(span string) bool {
+			answer, err := e.cfg.PromQL(ctx, tenant, "absent_over_time("+name+"["+span+"])", now, query.SampleRequest{Dataset: q.dataset})
+			defer answer.Release()
+			return err == nil && len(answer.Rows) > 0
+		}
+		if isAbsentFor("1h") && isAbsentFor("10y") {
+			return apierr.New(apierr.BadQuery, "the rule reads %s, and the dataset %q has no such series, since Shardlog makes none of its own alerts: "+
+				"write the other rule's expression in its place", name, q.dataset)
+		}
+	}
+	return nil
 }

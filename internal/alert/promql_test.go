@@ -31,7 +31,7 @@ func TestASeriesIsAnAlert(t *testing.T) {
 	}
 	for v, want := range map[float64]string{
 		1234567: `{"value":1234567} up v 1234567 1.235M`, 1e-9: `{"value":1e-9} up v 1e-9 1n`,
-		math.Inf(1): `{} up v +Inf +Inf`, math.Inf(-1): `{} up v -Inf -Inf`, math.NaN(): `{} up v  `,
+		math.Inf(1): `{} up v +Inf +Inf`, math.Inf(-1): `{} up v -Inf -Inf`, math.NaN(): `{} up v NaN NaN`,
 	} {
 		alerts, err := observed(t, d, "", series(v, "__name__", "up", "value", "v", "job", `a"b`))
 		if err != nil {

@@ -2,6 +2,7 @@ package alert
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -17,9 +18,12 @@ import (
 // replayQueries is how many of a replay's queries run at once.
 const replayQueries = 8
 
+// ErrNoAnswer marks an error that a rule's query would have had at that time too, as opposed to one in asking for it now.
+var ErrNoAnswer = errors.New("no answer")
+
 // Replay takes a rule through the past, by an evaluator's steps and on a state machine of its own.
 type Replay struct {
-	// Ask returns the answer that the rule's query would have had at a time. It is called concurrently.
+	// Ask returns the answer that the rule's query would have had at a time, or an ErrNoAnswer. It is called concurrently.
 	Ask func(context.Context, time.Time) (*query.Answer, error)
 	// Limits are the tenant's.
 	Limits quota.Limits
@@ -33,7 +37,8 @@ type Replay struct {
 	schedule *schedule
 	machine  rules.Machine
 	rule     *rules.Rule
-	now      logtypes.Time
+	// now is that of the last evaluation, and answered of the last that had an answer.
+	now, answered logtypes.Time
 }
 
 // pastAnswer is what a rule would have seen at one time, or why it would have been unknown.
@@ -51,6 +56,7 @@ func (r *Replay) Run(ctx context.Context, d Definition, over time.Duration, samp
 	if err != nil {
 		return err
 	}
+	r.schedule.keepsHidden.Store(true)
 	r.record(&rules.PutRule{Definition: d.text(), Addresses: []rules.Address{{}}})
 	r.Every, r.Step = r.schedule.every, max(r.schedule.every, (over/time.Duration(samples)).Round(time.Second))
 	var times []logtypes.Time
@@ -58,6 +64,9 @@ func (r *Replay) Run(ctx context.Context, d Definition, over time.Duration, samp
 		times = append(times, end.Add(-back))
 	}
 	answers, err := r.askAll(ctx, times)
+	if err == nil && !slices.ContainsFunc(answers, func(a pastAnswer) bool { return !errors.Is(a.unknown, ErrNoAnswer) }) {
+		return answers[len(answers)-1].unknown
+	}
 	for i := 0; err == nil && i < len(answers); i++ {
 		err = r.advanceTo(ctx, answers[i])
 	}
@@ -103,6 +112,10 @@ func (r *Replay) askAll(ctx context.Context, times []logtypes.Time) ([]pastAnswe
 	for i, now := range times {
 		queries.Go(func() error {
 			answer, err := r.Ask(ctx, now.Std())
+			if errors.Is(err, ErrNoAnswer) {
+				answers[i].now, answers[i].unknown = now, err
+				return nil
+			}
 			if err == nil {
 				past := &answers[i]
 				past.now, past.warnings, answer.Now = now, answer.Warnings, now.Std()
@@ -117,6 +130,11 @@ func (r *Replay) askAll(ctx context.Context, times []logtypes.Time) ([]pastAnswe
 func (r *Replay) takeIn(past pastAnswer) {
 	r.now = past.now
 	r.Evaluations++
+	if !errors.Is(past.unknown, ErrNoAnswer) {
+		r.answered = past.now
+	} else if past.now < r.answered.Add(r.schedule.unknownAfter()) {
+		return
+	}
 	record := &rules.Evaluation{Version: r.rule.Version, Now: past.now, KeepUndelivered: true, MaxBytes: uint64(r.Limits.Get(quota.AlertStateBytes))}
 	if past.unknown != nil {
 		record.Error = describe(past.unknown)

@@ -431,6 +431,7 @@ func (r *runner) evaluate(rule *rules.Rule, s *schedule, roundsWhenDue uint64) (
 		return nil, r.noteGap(s, first)
 	}
 	maxAlerts := int(tenant.Limits.Get(quota.AlertsPerRule))
+	s.keepsHidden.Store(e.isAtV5())
 	answer.alerts, err = s.observe(result, rule.Alerts, maxAlerts)
 	result.Release()
 	if err != nil {

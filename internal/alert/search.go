@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/alert/template"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/value"
@@ -39,6 +40,8 @@ type labelSearch struct {
 type sighting struct {
 	labels map[string]string
 	at     logtypes.Time
+	// hidden are those of its series that its values have.
+	hidden []template.Pair
 }
 
 // column is a field of a dataset or an expression over some, as SQL.

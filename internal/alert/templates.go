@@ -1,9 +1,11 @@
 package alert
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/lanternwatch/shardlog/internal/alert/notify"
 	"github.com/lanternwatch/shardlog/internal/alert/template"
@@ -38,12 +40,12 @@ type ruleLabels struct {
 	templates map[string]*template.Template
 }
 
-// newRuleLabels takes a label that is no template as it is. Only an earlier release can have accepted one with braces.
+// newRuleLabels takes a label whose template can't work as text. Only a release in which labels were text can have accepted it.
 func newRuleLabels(written map[string]string) (own ruleLabels) {
 	own.fixed, own.templates = map[string]string{}, map[string]*template.Template{}
 	for name, text := range written {
-		if t, err := template.Parse(text); err == nil && template.HasActions(text) {
-			own.templates[name] = t
+		if err := template.Check(text, new(template.Budget)); template.HasActions(text) && (err == nil || errors.Is(err, template.ErrExternalLabels)) {
+			own.templates[name], _ = template.Parse(text)
 		} else {
 			own.fixed[name] = text
 		}
@@ -71,10 +73,24 @@ func (own ruleLabels) addTo(labels map[string]string, values string, now logtype
 	return err
 }
 
-// withoutRow returns the labels of a change that is about the rule itself, or nothing if there are none.
+// urgentWords are severities, the most urgent first.
+var urgentWords = []string{"emergency", "fatal", "critical", "page", "p0", "p1", "sev1", "high", "error", "major"}
+
+// urgencyOf is lower for a text that is more urgent.
+func urgencyOf(text string) int {
+	return slices.Index(append(slices.Clip(urgentWords), strings.ToLower(text)), strings.ToLower(text))
+}
+
+// withoutRow returns the labels of a change that is about the rule itself, or nothing if there are none. A rule that is
+// unknown may be hiding the worst of its alerts. So a label that chooses among texts takes the most urgent, or else the first.
 func (own ruleLabels) withoutRow() string {
 	labels := map[string]string{}
 	_ = own.addTo(labels, "", 0) // one that fails is left out
+	for name, t := range own.templates {
+		if texts := t.Alternatives(); len(texts) > 0 {
+			labels[name] = slices.MinFunc(texts, func(a, b string) int { return urgencyOf(a) - urgencyOf(b) })
+		}
+	}
 	if len(labels) == 0 {
 		return ""
 	}

@@ -92,8 +92,14 @@ func (s *schedule) alertsOf(columns []Column, rows [][]value.Value, now logtypes
 	alerts, rowWith, bytes := make([]rules.Alert, 0, len(rows)), make(map[string]int, len(rows)), 0
 	for i, row := range rows {
 		labels, values := s.split(columns, names, row)
+		quoted := s.quotedAndOwn(labels)
 		if err := s.labels.addTo(labels, values, now); err != nil {
 			return nil, err
+		}
+		for _, label := range quoted {
+			if labels[label.Name] != label.Text {
+				values = notify.WithHidden(values, label.Name, label.Text)
+			}
 		}
 		a := rules.Alert{Labels: encodeObject(labels), Values: values}
 		bytes += len(a.Labels) + len(a.Values)

@@ -83,7 +83,7 @@ func TestLabelsAreTemplatesFromVersion4(t *testing.T) {
 	if err != nil || alerts[0].Labels != `{"host":"a","level":"page","team":"db"}` || alerts[1].Labels != `{"host":"{{ 1 }}","team":"db"}` {
 		t.Errorf("got %+v, %v", alerts, err)
 	}
-	if own := newRuleLabels(d.Labels).withoutRow(); own != `{"team":"db"}` {
+	if own := newRuleLabels(d.Labels).withoutRow(); own != `{"level":"page","team":"db"}` {
 		t.Errorf("its being unknown has the labels %s", own)
 	}
 	d.Labels["level"] = "{{ $labels.host | humanize }}"
@@ -108,6 +108,28 @@ func TestARulesTemplatesShareOneBudget(t *testing.T) {
 		d.Annotations[strings.Repeat("a", i+1)] = "{{ range 1000 }}{{ end }}"
 		if err := d.checkTemplates(); i == 0 && err != nil || i == 9 && err == nil {
 			t.Errorf("%d annotations get %v", i+1, err)
+		}
+	}
+}
+
+// RES7 and PUB4.
+func TestAStoredLabelThatAPutWouldRefuseStopsNoAlert(t *testing.T) {
+	d := Definition{SQL: "SELECT 1", Labels: map[string]string{"env": "{{ env }}", "cluster": "eu{{ $externalLabels.cluster }}"}}
+	alerts, err := observed(t, d, "n:number", []value.Value{value.Int(1)})
+	if err != nil || alerts[0].Labels != `{"cluster":"eu","env":"{{ env }}"}` {
+		t.Errorf("got %+v, %v", alerts, err)
+	}
+}
+
+func TestARulesUnknownHasTheMostUrgentOfItsLabels(t *testing.T) {
+	for text, want := range map[string]string{
+		"{{ if gt $value 0.05 }}page{{ else }}ticket{{ end }}":                                       "page",
+		`{{ if lt $value 1.0 }}info{{ else if eq $labels.env "a" }}Critical{{ else }}error{{ end }}`: "Critical",
+		"{{ if gt $value 9.0 -}} oncall {{- else -}} backlog {{- end }}":                             "oncall",
+		`{{ "{{" }}{{ if gt $value 9.0 }}a{{ end }}`:                                                 "{{",
+	} {
+		if got := decodeLabels(newRuleLabels(map[string]string{"severity": text}).withoutRow())["severity"]; got != want {
+			t.Errorf("%s gives %q, want %q", text, got, want)
 		}
 	}
 }

@@ -56,7 +56,7 @@ func (n *node) evaluateAlerts(queries *query.Node, server *rpc.Server, queryNode
 		n.logger.Warn("alerts are muted: rules are evaluated, and nobody is notified")
 	}
 	evaluator := n.runEvaluator(alert.Config{Server: server, Queries: queries, PromQL: prom.NewEngine(queries).AnswerRule, Dir: n.dir, Cordoned: n.cordoned,
-		IngestNodes: n.ingestPeers(queryNodes)})
+		MetricsOf: prom.MetricsOf, IngestNodes: n.ingestPeers(queryNodes)})
 	n.handovers = append(n.handovers, evaluator.Leave)
 }
 

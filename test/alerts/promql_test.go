@@ -31,6 +31,7 @@ func TestRulesInPromQL(t *testing.T) {
 	c := harness.Start(t, "--shards", "4", "--hurry", "--query", "1", "--log", "1", "--blob", "1", "--replicas", "1")
 	for name, test := range map[string]func(*testing.T, *harness.Cluster, tenant){
 		"file": prometheusRuleFile, "refusals": refusalsOfPromQL, "erasure": erasureOfSeries, "limited": silenceByALimitedToken,
+		"hidden": hiddenLabelOfASeries,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -101,6 +102,7 @@ func refusalsOfPromQL(t *testing.T, c *harness.Cluster, me tenant) {
 		"longer than the retention":   {PromQL: "rate(up[2d])"},
 		"window of 25h":               {PromQL: "rate(up[1h])", QueryOffset: "1d"},
 		"needs an instant vector":     {PromQL: "up[1m]"},
+		"reads ALERTS":                {PromQL: `count({__name__="ALERTS"}) > 1`},
 		"parse error":                 {PromQL: "up{", Paused: true},
 		`match group {user="…"} on t`: {PromQL: "up + on (user) up"},
 	} {
@@ -111,6 +113,9 @@ func refusalsOfPromQL(t *testing.T, c *harness.Cluster, me tenant) {
 	if saved, err := me.PutRule(t.Context(), client.Rule{Name: "day", PromQL: "rate(up[1d])", Every: "1d"}); err != nil || saved.PutWarnings != nil {
 		t.Errorf("a window as long as the retention and the period: %v, %v", err, saved.PutWarnings)
 	}
+	me.put(client.Rule{Name: "quoted", PromQL: `sum by (ALERTS) (up{n="ALERTS"})`})
+	me.scrape(c, "ALERTS", 1)
+	me.put(client.Rule{Name: "sent", PromQL: "ALERTS"})
 	me.put(client.Rule{Name: "scalar", PromQL: "1 / 0"})
 	if alerts := me.awaitState("scalar", "firing").Alerts; len(alerts) != 1 || len(alerts[0].Labels)+len(alerts[0].Values) != 0 {
 		t.Errorf("got %+v", alerts)
@@ -134,6 +139,24 @@ func erasureOfSeries(t *testing.T, c *harness.Cluster, me tenant) {
 	_, err := me.Delete(t.Context(), "metrics", `"user" = '`+secret+`'`, "")
 	me.must(err)
 	histories("firing plan=gold BOB, firing plan=gold ERASED, resolved plan=gold ERASED")
+	awaitErased(t, c, secret)
+}
+
+// PUB6.
+func hiddenLabelOfASeries(t *testing.T, c *harness.Cluster, me tenant) {
+	const secret = "hopper.example.org:9100"
+	hook := newReceiver(t)
+	me.scrape(c, "up", 0, "instance", secret, "job", "shop")
+	me.scrape(c, "up", 1, "instance", "other", "job", "shop")
+	me.put(client.Rule{
+		Name: "r", PromQL: "up == 0", Every: "1s", Notify: []client.Target{hook.target()},
+		Labels: map[string]string{"instance": "{{ $labels.job }}"}, Annotations: map[string]string{"summary": "{{ $labels.instance }} is down"},
+	})
+	if change := hook.await("firing instance=shop job=shop"); change.Annotations["summary"] != secret+" is down" || len(change.Values) != 1 {
+		t.Errorf("got %+v", change)
+	}
+	_, err := me.Delete(t.Context(), "metrics", `instance = '`+secret+`'`, "")
+	me.must(err)
 	awaitErased(t, c, secret)
 }
 

@@ -44,14 +44,24 @@ func SeriesValues(number, metric string) string {
 // The values of SQL are all numbers, so they never have a string after either of these.
 const seriesStart, metricStart = `{"value":`, `,"` + MetricName + `":`
 
-// cutMetric takes apart what SeriesValues made.
-func cutMetric(recorded string) (values, metric string) {
-	number, rest, isSeries := strings.Cut(recorded, metricStart+`"`)
-	if !isSeries {
-		return recorded, ""
+// WithHidden adds to a series's values one of its labels that the rule's own label of that name hides. It takes cluster version 5.
+func WithHidden(values, name, text string) string {
+	return values[:len(values)-1] + "," + string(encode(name)) + ":" + string(encode(text)) + "}"
+}
+
+// HiddenLabels returns what WithHidden has added.
+func HiddenLabels(values string) []template.Pair {
+	_, labels := cutSeries(values)
+	return labels[min(1, len(labels)):]
+}
+
+// cutSeries takes apart what SeriesValues made. The labels begin with the metric's name.
+func cutSeries(recorded string) (values string, labels []template.Pair) {
+	at := strings.Index(recorded, metricStart+`"`)
+	if at < 0 {
+		return recorded, nil
 	}
-	_ = json.Unmarshal([]byte(`"`+rest[:len(rest)-1]), &metric) // it is a string
-	return number + "}", metric
+	return recorded[:at] + "}", pairsOf("{" + recorded[at+1:])
 }
 
 // PlainValues returns recorded values as clients see them.
@@ -59,7 +69,10 @@ func PlainValues(recorded string) string {
 	if strings.HasPrefix(recorded, seriesStart+`"`) {
 		return "{}"
 	}
-	values, _ := cutMetric(recorded)
+	values, _, isSeries := strings.Cut(recorded, metricStart+`"`)
+	if isSeries {
+		return values + "}"
+	}
 	return unmarked(values)
 }
 
@@ -85,10 +98,12 @@ func pairsOf(objectJSON string) (pairs []template.Pair) {
 
 // TemplateData returns what templates may quote of an alert's recorded labels and values.
 func TemplateData(labels, values string, now logtypes.Time) template.Data {
-	values, metric := cutMetric(values)
+	values, ofSeries := cutSeries(values)
 	data := template.Data{Labels: pairsOf(PlainLabels(labels)), Values: pairsOf(values), Now: now.Std()}
-	if metric != "" {
-		data.Labels = append(data.Labels, template.Pair{Name: MetricName, Text: metric})
+	for _, label := range ofSeries {
+		if label.Text != "" {
+			data.Labels = append(slices.DeleteFunc(data.Labels, func(p template.Pair) bool { return p.Name == label.Name }), label)
+		}
 	}
 	return data
 }

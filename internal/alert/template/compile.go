@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"text/template/parse"
@@ -26,11 +27,15 @@ var unsupported = []string{"query", "externalURL", "pathPrefix"}
 type Template struct {
 	text string
 	// rewritten is empty if the text has only placeholders.
-	rewritten string
+	rewritten    string
+	alternatives []string
 }
 
 // Parse reads a template. Check finds more faults.
 func Parse(text string) (*Template, error) { return new(rewriter).compile(text) }
+
+// ErrExternalLabels is Check's error for a template that works, but for reading labels that no cluster has.
+var ErrExternalLabels = errors.New("$externalLabels is not supported: write $labels, since remote write puts the external labels on each series")
 
 // Check returns an error if a template can't work. It runs every branch, on an alert that has all the labels and values that it names.
 func Check(text string, budget *Budget) error {
@@ -43,15 +48,36 @@ func Check(text string, budget *Budget) error {
 	for _, name := range w.names { // "0" passes for a number and for a duration
 		sample.Labels, sample.Values = append(sample.Labels, Pair{name, "0"}), append(sample.Values, Pair{name, "1"})
 	}
-	expanded, err := t.Expand(sample, budget)
-	if err == nil && strings.Count(expanded, "%!") > strings.Count(text, "%!") {
-		return fmt.Errorf("a format of printf does not fit its arguments, and gives %.200q: values are floats, and labels are strings", expanded)
+	_, err = t.expand(&expansion{Data: sample, budget: budget, isTrial: true})
+	if err == nil && w.readsExternalLabels {
+		return ErrExternalLabels
 	}
 	return err
 }
 
+// Alternatives returns the texts among which a template chooses, if it does nothing else.
+func (t *Template) Alternatives() []string { return t.alternatives }
+
+func alternativesOf(nodes []parse.Node) (texts []string, ok bool) {
+	nodes = slices.DeleteFunc(slices.Clone(nodes), func(n parse.Node) bool { return len(nodes) > 1 && strings.TrimSpace(n.String()) == "" })
+	if len(nodes) != 1 {
+		return nil, len(nodes) == 0
+	}
+	switch node := nodes[0].(type) {
+	case *parse.TextNode:
+		return []string{string(node.Text)}, true
+	case *parse.IfNode:
+		texts, ok = alternativesOf(node.List.Nodes)
+		others, othersOK := alternativesOf(cmp.Or(node.ElseList, new(parse.ListNode)).Nodes)
+		if ok && othersOK {
+			return append(texts, others...), true
+		}
+	}
+	return nil, false
+}
+
 type rewriter struct {
-	runsAllBranches bool
+	runsAllBranches, readsExternalLabels bool
 	// names has what may be the name of a label or a value.
 	names []string
 	// values has the expressions for the values that the present action mentions.
@@ -63,8 +89,8 @@ func (w *rewriter) compile(text string) (*Template, error) {
 	if HasOnlyPlaceholders(text) {
 		return &Template{text: text}, nil
 	}
-	source := placeholder.ReplaceAllStringFunc(text, func(found string) string {
-		switch parts := placeholder.FindStringSubmatch(found); parts[1] {
+	source := action.ReplaceAllStringFunc(text, func(found string) string {
+		switch parts := action.FindStringSubmatch(found); parts[1] {
 		case "labels":
 			return fmt.Sprintf("{{index $labels %q}}", parts[2])
 		case "values":
@@ -80,9 +106,14 @@ func (w *rewriter) compile(text string) (*Template, error) {
 	if len(trees) > 1 {
 		return nil, errNested
 	}
-	w.list(tree.Root)
-	return &Template{text: text, rewritten: tree.Root.String()}, w.err
+	declarations := strings.Count(prologue, "{{")
+	alternatives, _ := alternativesOf(tree.Root.Nodes[declarations:])
+	w.list(&parse.ListNode{Nodes: tree.Root.Nodes[declarations:]})
+	return &Template{text, tree.Root.String(), alternatives}, w.err
 }
+
+// action matches a placeholder, or else any other action with all of its strings and comments.
+var action = regexp.MustCompile(placeholder.String() + `|(?s)\{\{(?:"(?:\\.|[^"\\])*"|'(?:\\.|[^'\\])*'|\x60[^\x60]*\x60|/\*.*?\*/|.)*?\}\}`)
 
 var errNested = errors.New("define, block and template are not supported")
 
@@ -160,10 +191,18 @@ func (w *rewriter) pipe(pipe *parse.PipeNode) {
 		}
 		for i, argument := range c.Args {
 			c.Args[i] = w.operand(argument)
+			if i > 0 && isReference(argument) && c.Args[0].String() != "index" && c.Args[0].String() != "len" {
+				c.Args[i] = verbatim("(_weigh %s)", c.Args[i])
+			}
 		}
 		charged = append(charged, c, command("_charge"))
 	}
 	pipe.Cmds = charged
+}
+
+// isReference reports whether an operand may be large, though nothing is charged for making it.
+func isReference(node parse.Node) bool {
+	return slices.Contains([]parse.NodeType{parse.NodeVariable, parse.NodeField, parse.NodeChain, parse.NodeDot}, node.Type())
 }
 
 func (w *rewriter) operand(node parse.Node) parse.Node {
@@ -190,6 +229,7 @@ func (w *rewriter) operand(node parse.Node) parse.Node {
 func (w *rewriter) path(node parse.Node, root string, rest []string) parse.Node {
 	name := strings.Join(rest, ".")
 	w.names = append(w.names, name)
+	w.readsExternalLabels = w.readsExternalLabels || root == "$externalLabels" || root == ".ExternalLabels" || root == "$" && strings.HasPrefix(name, "ExternalLabels")
 	switch {
 	case (root == "$labels" || root == ".Labels") && name != "":
 		return verbatim("(index %s %q)", root, name)

@@ -13,6 +13,8 @@ import (
 
 	"github.com/prometheus/common/model"
 	prometheus "github.com/prometheus/prometheus/template"
+
+	"github.com/lanternwatch/shardlog/internal/sql"
 )
 
 const (
@@ -21,6 +23,8 @@ const (
 	// stepCost is charged for each command and each turn of a loop.
 	stepCost        = 1 << 10
 	maxPatternBytes = 512
+	// classCost is charged for each unit of sql.ClassWork.
+	classCost = 32
 )
 
 var errTooMuchWork = errors.New("the template does too much work")
@@ -30,23 +34,29 @@ func (t *Template) Expand(data Data, budget *Budget) (string, error) {
 	if t.rewritten == "" {
 		return Fill(t.text, data, budget), nil
 	}
-	x := &expansion{data, budget}
+	return t.expand(&expansion{Data: data, budget: budget})
+}
+
+func (t *Template) expand(x *expansion) (string, error) {
 	if err := x.spend(len(t.rewritten)); err != nil {
 		return "", err
 	}
-	now := model.Time(data.Now.UnixMilli())
+	now := model.Time(x.Now.UnixMilli())
 	expander := prometheus.NewTemplateExpander(context.Background(), t.rewritten, "text", x.dot(), now, nil, nil, nil)
 	expander.Funcs(map[string]any{
-		"_charge": x.charge, "_repeat": x.repeat, "_show": x.show, "_number": x.number, "_present": present,
+		"_charge": x.charge, "_weigh": x.weigh, "_repeat": x.repeat, "_show": x.show, "_number": x.number, "_present": present,
 		"_digits": func(name string) string { return TextOf(x.Values, name) },
 		// These could make or search megabytes in one call, so they are charged beforehand.
-		"printf": printf, "match": x.match, "reReplaceAll": x.replaceAll,
+		"printf": x.printf, "match": x.match, "reReplaceAll": x.replaceAll,
 	})
+	if x.isTrial { // whether its bounds fit depends on the alert
+		expander.Funcs(map[string]any{"slice": func(whole any, _ ...int) any { return whole }})
+	}
 	expanded, err := expander.Expand()
 	if err != nil {
 		return "", plain(err)
 	}
-	return budget.quote(strings.ToValidUTF8(expanded, "\uFFFD"), len(t.text)), nil
+	return x.budget.quote(strings.ToValidUTF8(expanded, "\uFFFD"), len(t.text)), nil
 }
 
 // whereabouts matches what Go's and Prometheus's errors say before the cause. It is about the rewritten text.
@@ -59,6 +69,8 @@ func plain(err error) error { return errors.New(whereabouts.ReplaceAllString(err
 type expansion struct {
 	Data
 	budget *Budget
+	// isTrial is set for Check, whose alert is made up.
+	isTrial bool
 }
 
 // dot is as in Prometheus, with Values.
@@ -69,7 +81,7 @@ type dot struct {
 }
 
 func (x *expansion) dot() dot {
-	d := dot{Labels: map[string]string{}, Value: math.NaN(), Values: map[string]any{}}
+	d := dot{Labels: map[string]string{}, Value: absent, Values: map[string]any{}}
 	for _, label := range x.Labels {
 		d.Labels[label.Name] = Clip(label.Text, MaxQuotedBytes)
 	}
@@ -84,11 +96,13 @@ func (x *expansion) dot() dot {
 	return d
 }
 
-// floatOf returns NaN for a value that is absent.
+// absent stands for a value that the alert lacks. It is a NaN, but not the one that a series may have.
+var absent = math.Float64frombits(math.Float64bits(math.NaN()) + 1)
+
 func floatOf(text string) float64 {
 	f, err := strconv.ParseFloat(text, 64)
 	if err != nil {
-		return math.NaN()
+		return absent
 	}
 	return f
 }
@@ -98,7 +112,7 @@ func (x *expansion) number(name string) float64 { return floatOf(TextOf(x.Values
 func present(values ...any) bool {
 	return !slices.ContainsFunc(values, func(v any) bool {
 		f, isFloat := v.(float64)
-		return isFloat && math.IsNaN(f)
+		return isFloat && math.Float64bits(f) == math.Float64bits(absent)
 	})
 }
 
@@ -111,9 +125,31 @@ func (x *expansion) spend(cost int) error {
 }
 
 // charge passes a command's result on.
-func (x *expansion) charge(result any) (any, error) {
-	text, _ := result.(string)
-	return result, x.spend(len(text))
+func (x *expansion) charge(result any) (any, error) { return result, x.spend(sizeOf(result)) }
+
+// weigh passes an argument on, so that a function is paid for before it formats that.
+func (x *expansion) weigh(argument any) (any, error) {
+	return argument, x.spend(sizeOf(argument) - stepCost)
+}
+
+// sizeOf estimates the bytes of a value as text. Whatever a map holds was charged when that was made, which bounds the work here.
+func sizeOf(v any) (size int) {
+	const perMember = 256 // a format's width counts for each
+	switch v := v.(type) {
+	case string:
+		return len(v)
+	case dot:
+		return sizeOf(v.Labels) + sizeOf(v.Values)
+	case map[string]string:
+		for name, text := range v {
+			size += perMember + len(name) + len(text)
+		}
+	case map[string]any:
+		for name, member := range v {
+			size += perMember + len(name) + sizeOf(member)
+		}
+	}
+	return size
 }
 
 func (x *expansion) repeat(bodyBytes int) (string, error) { return "", x.spend(bodyBytes) }
@@ -135,17 +171,42 @@ func (x *expansion) show(result any) (string, error) {
 // wideVerb matches a verb whose width or precision is over 999, or is an argument.
 var wideVerb = regexp.MustCompile(`%[^a-zA-Z%]*(\d{4}|\*)`)
 
-func printf(format string, args ...any) (string, error) {
+// numberedArgument matches what has a format print an argument again.
+var numberedArgument = regexp.MustCompile(`\[\d+\]`)
+
+func (x *expansion) printf(format string, args ...any) (string, error) {
 	if strings.Count(format, "%") > 2*maxArguments || wideVerb.MatchString(strings.ReplaceAll(format, "%%", "")) {
 		return "", errTooMuchWork
 	}
-	return fmt.Sprintf(format, args...), nil
+	for i := 0; i < len(args) && numberedArgument.MatchString(format); i++ {
+		if err := x.spend(strings.Count(format, "%") * sizeOf(args[i])); err != nil {
+			return "", err
+		}
+	}
+	text := fmt.Sprintf(format, args...)
+	if x.isTrial && badFormat.MatchString(text) && !badFormat.MatchString(format+fmt.Sprint(args...)) {
+		return "", fmt.Errorf("the format does not fit its arguments, and gives %.200q: values are floats, and labels are strings", text)
+	}
+	return text, nil
 }
+
+// badFormat matches how package fmt marks a mistake.
+var badFormat = regexp.MustCompile(`%!.?\(`)
+
+// ignoresCase matches the flag with which the parser visits each character of a range.
+var ignoresCase = regexp.MustCompile(`\(\?[a-zA-Z-]*i`)
 
 // compile charges for a search of a text, in which each byte may also bring in so many more.
 func (x *expansion) compile(pattern, text string, growth int) (*regexp.Regexp, error) {
 	if len(pattern) > maxPatternBytes {
 		return nil, fmt.Errorf("a pattern may be %d bytes at most", maxPatternBytes)
+	}
+	classes := pattern
+	if !ignoresCase.MatchString(pattern) {
+		classes = strings.ReplaceAll(pattern, "-", "")
+	}
+	if err := x.spend(classCost * sql.ClassWork(classes)); err != nil {
+		return nil, err
 	}
 	parsed, err := syntax.Parse(pattern, syntax.Perl)
 	if err != nil {

@@ -47,7 +47,7 @@ var placeholder = regexp.MustCompile(`\{\{\s*\$(?:(labels|values)\.([^{}\s|]+)|v
 // HasActions reports whether a text is a template at all.
 func HasActions(text string) bool { return strings.Contains(text, "{{") }
 
-// HasOnlyPlaceholders reports whether Fill expands all of a text. Cluster version 3 knows no other actions.
+// HasOnlyPlaceholders reports whether Fill expands all of a text.
 func HasOnlyPlaceholders(text string) bool {
 	return !HasActions(placeholder.ReplaceAllString(text, " "))
 }

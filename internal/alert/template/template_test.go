@@ -1,9 +1,15 @@
 package template
 
 import (
+	"fmt"
+	"math"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/prometheus/prometheus/promql"
+	prometheus "github.com/prometheus/prometheus/template"
 )
 
 var alert = Data{
@@ -42,11 +48,54 @@ func TestPrometheusTemplatesWork(t *testing.T) {
 		"{{ range $name, $value := $values }}{{ $name }}={{ $value }} {{ end }}":        "big=9007199254740993 n=1234567 p.99=2 ratio=0.12345 ",
 		`{{ with $labels.absent }}{{ . }}{{ else }}none{{ end }}`:                       "none",
 		`{{ $v := $values.ratio }}{{ $v }}, {{- /* why */ -}} {{ .Value }}`:             "0.12345,1234567",
-		`{{ (now | toTime).Format "2006" }}{{ $externalLabels.cluster }}`:               "2027",
-		`{{ "{{" }} literal }}`: "{{ literal }}",
+		`{{ (now | toTime).Format "2006" }}`:                                            "2027",
+		`{{ "{{" }} literal }}`:                                                         "{{ literal }}",
 	} {
 		if got := expand(t, text, alert); got != want {
 			t.Errorf("%s gives %q, want %q", text, got, want)
+		}
+	}
+}
+
+// PUB7, PUB8 and EXT6.
+func TestTemplatesMeanWhatTheyDoInPrometheus(t *testing.T) {
+	const declarations = "{{$labels := .Labels}}{{$value := .Value}}"
+	labels := map[string]string{"job": "api", "commit": "0123456789abcdef"}
+	for _, text := range []string{
+		"{{ $value | humanizePercentage }}! {{ printf `%.0f%%!` $value }}",
+		"{{ `{{ $labels.job }}` }} {{ \"{{ $labels.job }} \\\" {{ $value }}\" }} {{ $labels.job }}",
+		"{{/* {{ $labels.job }} \" */}}{{ printf `%c` '\"' }}{{ $labels.job }} \"{{ $labels.job }}\"",
+		"{{ slice $labels.commit 0 7 }} {{ if gt (len $labels.job) 12 }}{{ slice $labels.job 0 12 }}{{ end }}",
+		"{{ $value | humanize }} {{ if ne $value 0.0 }}{{ $value }}{{ end }}",
+		`{{ $l := $labels }}{{ print $l }} {{ with args $l.job 2 }}{{ .arg0 | toUpper }}{{ end }} {{ printf "%[2]s %[1]s" $l.job $l.commit }}`,
+		`{{ match "^[一-龥]+$" $labels.job }} {{ reReplaceAll "(?i)[A-C]|\\pN" "_" $labels.commit }}`,
+	} {
+		for _, v := range []float64{0.25, math.NaN()} {
+			data := prometheus.AlertTemplateData(labels, nil, "", promql.Sample{F: v})
+			want, err := prometheus.NewTemplateExpander(t.Context(), declarations+text, "text", data, 0, nil, nil, nil).Expand()
+			got := expand(t, text, Data{Labels: []Pair{{"job", labels["job"]}, {"commit", labels["commit"]}}, Values: []Pair{{"value", fmt.Sprint(v)}}})
+			if err != nil || got != want {
+				t.Errorf("%s gives %q, and in Prometheus %q, %v", text, got, want, err)
+			}
+		}
+	}
+}
+
+// BND2 and BND12. Each is refused before the step that would take long.
+func TestNoStepOfATemplateOutgrowsItsBudget(t *testing.T) {
+	const megabyte = `{{ $x := printf "%999s" "" }}{{ range 2 }}{{ $x = print $x $x $x $x $x $x $x $x $x $x $x $x $x $x $x $x $x $x $x $x $x $x $x $x }}{{ end }}`
+	for _, text := range []string{
+		"{{ $a := args 1 1 1 1 }}" + strings.Repeat("{{ $a = args $a $a $a $a }}", 9) + "{{ len (print $a) }}",
+		megabyte + `{{ printf "` + strings.Repeat("%# [1]x", 32) + `" $x }}`,
+		megabyte + "{{ urlquery " + strings.Repeat("$x ", 32) + "}}",
+		`{{ match "(?i)[` + strings.Repeat("B-\U0001e942", 8) + `]" "" }}`,
+	} {
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		err := Check(text, new(Budget))
+		runtime.ReadMemStats(&after)
+		if made := after.TotalAlloc - before.TotalAlloc; err == nil || !strings.Contains(err.Error(), "too much work") || made > 8*maxWork {
+			t.Errorf("%.60s gets %v, and makes %d bytes", text, err, made)
 		}
 	}
 }
@@ -87,6 +136,8 @@ func TestTemplatesThatCannotWorkAreRefused(t *testing.T) {
 		`{{ if true }}{{ else }}{{ query "up" }}{{ end }}`:          "query is not supported",
 		`{{ reReplaceAll "(" "" "" }}`:                              "missing closing )",
 		`{{ define "a" }}{{ template "a" }}{{ end }}`:               "not supported",
+		"{{ $externalLabels.cluster }}":                             "$externalLabels is not supported",
+		`{{ index .ExternalLabels "cluster" }}`:                     "$externalLabels is not supported",
 		`{{ template "text" }}`:                                     "not supported",
 
 		"{{ range 1000000000000 }}{{ end }}":                                            "too much work",

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"time"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
@@ -24,6 +26,20 @@ func CheckRule(text string) error {
 		return apierr.New(apierr.BadQuery, "a rule needs an instant vector or a scalar, and this is a %s", parser.DocumentedType(expr.Type()))
 	}
 	return err
+}
+
+// MetricsOf returns the metrics that an expression selects by name.
+func MetricsOf(text string) (names []string) {
+	expr, err := Parse(text)
+	if err != nil {
+		return nil
+	}
+	for _, m := range slices.Concat(parser.ExtractSelectors(expr)...) {
+		if m.Name == model.MetricNameLabel && m.Type == labels.MatchEqual {
+			names = append(names, m.Value)
+		}
+	}
+	return names
 }
 
 // quotedText matches a label's value, as the engine's errors quote it.

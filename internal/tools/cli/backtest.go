@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math/big"
+	"net/http"
 	"os"
 	"slices"
 	"time"
@@ -57,12 +59,13 @@ func (c *alertTest) Run(ctx context.Context) error {
 	for limit := range quota.All() {
 		limits[limit] = me.Limits[limit.String()]
 	}
+	var failures []error
 	for _, rule := range rules {
 		if err := c.backtest(ctx, api, rule, over, limits); err != nil {
-			return fmt.Errorf("%s: %w", rule.Name, err)
+			failures = append(failures, fmt.Errorf("%s: %w", rule.Name, err))
 		}
 	}
-	return nil
+	return errors.Join(failures...)
 }
 
 func (c *alertTest) readFile() ([]client.Rule, error) {
@@ -83,12 +86,20 @@ func (c *alertTest) readFile() ([]client.Rule, error) {
 // asker returns the answer that a rule's query would have had at a time.
 type asker = func(ctx context.Context, now time.Time) (*query.Answer, error)
 
+// asRulesOwn marks an error that comes of a query or its data.
+func asRulesOwn(err error) error {
+	if refusal, ok := errors.AsType[*client.Error](err); ok && (refusal.Status == http.StatusBadRequest || refusal.Status == http.StatusUnprocessableEntity) {
+		return fmt.Errorf("%w: %w", alert.ErrNoAnswer, err)
+	}
+	return err
+}
+
 func askInPromQL(api *client.Client, rule client.Rule) asker {
 	offset, _ := alert.QueryOffset(rule.QueryOffset) // the replay checks the rule before it asks
 	return func(ctx context.Context, now time.Time) (*query.Answer, error) {
 		answer, err := api.PromQL(ctx, client.PromQuery{Query: rule.PromQL, Dataset: rule.Dataset, Time: now.Add(-offset)})
 		if err != nil {
-			return nil, err
+			return nil, asRulesOwn(err)
 		}
 		decoded := &query.Answer{Warnings: answer.Warnings}
 		for _, sample := range answer.Samples {
@@ -107,7 +118,7 @@ func askerFor(api *client.Client, rule client.Rule) (asker, error) {
 		answer, err := api.Query(ctx, client.Query{SQL: text, Now: now, RefuseUnknownFields: rule.UnknownFields != "null", AllowMisspeltFields: true,
 			Unweighted: rule.Weighted != nil && !*rule.Weighted})
 		if err != nil {
-			return nil, err
+			return nil, asRulesOwn(err)
 		}
 		return decodedAnswer(answer), nil
 	}, cmp.Or(err, inspect.FindGroupingKeys(rule.SQL).Err())
