@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/access"
+	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/control"
 	"github.com/lanternwatch/shardlog/internal/rules"
 	"github.com/lanternwatch/shardlog/internal/shard"
@@ -16,7 +17,7 @@ import (
 func TestALimitedTokenSeesNothingOfItsRulesNamesake(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, r := t.Context(), newSendingRule(t, false)
-		s := Store{Log: r.log, Layout: shard.Layout{Shards: 1}, Peers: NewPeers(nil, nil), Charge: func(control.Tenant) error { return nil }}
+		s := Store{Log: r.log, Layout: shard.Layout{Shards: 1}, Peers: NewPeers(nil, nil), ClusterVersion: version.Latest, Charge: func(control.Tenant) error { return nil }}
 		owner := control.Grant{Tenant: control.Tenant{ID: 1}, TokenID: "owner"}
 		limited := owner
 		limited.TokenID, limited.Datasets = "limited", access.Datasets{"logs"}

@@ -24,3 +24,12 @@ func (c clock) now() logtypes.Time { return logtypes.TimeOf(c.Estimate()) }
 func (c clock) monotonic(t logtypes.Time) time.Time {
 	return time.Now().Add(-max(0, time.Duration(c.now()-t)))
 }
+
+// unlessMisdated returns zero for a past time that is well ahead of now, since a clock that has been set right since gave it.
+func unlessMisdated(t, now logtypes.Time) logtypes.Time {
+	const slack = 10 * time.Second
+	if t > now.Add(slack) {
+		return 0
+	}
+	return t
+}

@@ -18,6 +18,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/alert/notify"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
+	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/control"
 	"github.com/lanternwatch/shardlog/internal/disk"
@@ -41,6 +42,7 @@ type simCluster struct {
 	members  []place.Node
 	nodes    map[string]*simNode
 	starting sync.Mutex
+	clock    shardAhead
 	audience *audience
 	firing   atomic.Pointer[onlyHosts]
 	running  sync.WaitGroup
@@ -71,6 +73,7 @@ func withCluster(t *testing.T, queryNodes int, shards uint32, test func(c *simCl
 		c.log = logtest.New(func(s logtypes.Shard) log.Machine { return shard.NewMachine(c.layout, s) })
 		controlLog := logtest.New(func(logtypes.Shard) log.Machine { return control.NewMachine() })
 		c.view = control.NewView(controlLog, []cluster.Member{{Name: "q", Role: cluster.Query}}, slog.New(slog.DiscardHandler))
+		c.view.FoundedAt = version.Latest()
 		c.fire()
 		t.Cleanup(func() {
 			c.running.Wait()
@@ -116,7 +119,7 @@ func (c *simCluster) start(name string, configure func(*Config)) *simNode {
 	c.t.Cleanup(func() { pool.Close() })
 	cfg := Config{
 		Name: name, Log: n, Layout: c.layout, View: c.view, Peers: NewPeers(pool, c.members), Server: c.network.Serve(c.t, name),
-		Queries: simQueries{node: n}, Notifier: notify.NewClientOver(c.audience), Clock: trueClock{}, Dir: dir,
+		Queries: simQueries{node: n}, Notifier: notify.NewClientOver(c.audience), Clock: &c.clock, Dir: dir,
 	}
 	configure(&cfg)
 	n.Evaluator = NewEvaluator(cfg, slog.New(slog.DiscardHandler), prometheus.NewRegistry())

@@ -79,7 +79,8 @@ type intake struct {
 	askedAt  time.Time
 	suspects []shard.DatasetID
 
-	mu sync.Mutex
+	mu        sync.Mutex
+	knowsTime bool
 	// Some ingest node has run at each moment from ranFrom to ranUntil.
 	ranFrom, ranUntil logtypes.Time
 	stalls            map[shard.DatasetID]outage
@@ -162,6 +163,7 @@ func (p *Peers) askIntake(ctx context.Context, suspects []shard.DatasetID) []int
 func (in *intake) takeIn(now logtypes.Time, replies []intakeReply) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
+	in.knowsTime = true
 	from, saved := now, map[shard.DatasetID]logtypes.Time{}
 	for _, reply := range replies {
 		from = min(from, now.Add(-reply.RanFor))
@@ -179,7 +181,9 @@ func (in *intake) takeIn(now logtypes.Time, replies []intakeReply) {
 	}
 	in.ranUntil = now
 
-	maps.DeleteFunc(in.stalls, func(_ shard.DatasetID, o outage) bool { return o.holdsUntil().Add(maxHold) < now })
+	maps.DeleteFunc(in.stalls, func(_ shard.DatasetID, o outage) bool {
+		return o.holdsUntil().Add(maxHold) < now || unlessMisdated(o.Until, now) == 0
+	})
 	asked := in.suspects
 	in.suspects = nil
 	for _, reply := range replies {
@@ -199,15 +203,23 @@ func (in *intake) takeIn(now logtypes.Time, replies []intakeReply) {
 // takesPart reports whether the node evaluates the shard's rules, or stands by to.
 func (d *directory) takesPart() bool { return d.hasRules() && d.isRanked() }
 
-// updateUptime adds what this node has heard to what the others have. It needs d.mu.
+// updateUptime adds what this node has heard to what the others have, and drops what is misdated. It needs d.mu.
 func (d *directory) updateUptime() {
 	in := &d.evaluator.intake
 	in.mu.Lock()
-	from, until := in.ranFrom, in.ranUntil
+	from, until, knowsTime := in.ranFrom, in.ranUntil, in.knowsTime
 	in.mu.Unlock()
-	if known := cmp.Or(d.uptime.At, d.coveredAt); from > known { // an earlier build keeps no uptime
+	if !knowsTime {
+		return
+	}
+	now := d.evaluator.clock.now()
+	d.uptime.At, d.coveredAt, until = unlessMisdated(d.uptime.At, now), unlessMisdated(d.coveredAt, now), unlessMisdated(until, now)
+	if unlessMisdated(d.uptime.Last.Until, now) == 0 {
+		d.uptime.Last = outage{}
+	}
+	if known := cmp.Or(d.uptime.At, d.coveredAt); from > known && until != 0 { // an earlier build keeps no uptime
 		for _, rule := range d.last.rules { // neither happens while no ingest node runs
-			known = max(known, rule.DefinedAt, rule.Now)
+			known = max(known, unlessMisdated(rule.DefinedAt, now), unlessMisdated(rule.Now, now))
 		}
 		if known != 0 && from > known {
 			d.uptime.Last = d.uptime.Last.or(outage{known, from})

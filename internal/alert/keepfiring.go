@@ -35,7 +35,8 @@ func (s *schedule) keepFiring(answer *wholeAnswer, before []rules.Alert, w watch
 			continue
 		}
 		absent := rules.Lapse{Since: a.Lapse.Since, LastSeen: cmp.Or(a.Lapse.LastSeen, max(a.Since, w.answered))}
-		if absent.Since == 0 || w.hasGap {
+		absent.LastSeen = min(absent.LastSeen, answer.now)
+		if absent.Since == 0 || w.hasGap || absent.Since > answer.now { // a clock that was ahead has been set right
 			absent.Since = answer.now
 		}
 		hasRoom := len(answer.alerts) < maxAlerts && bytes+len(a.Labels) <= maxAnswerBytes

@@ -62,7 +62,7 @@ func (r *reach) nextNow(at, covered logtypes.Time) (now logtypes.Time, isBehind 
 // coveredUntil returns the now() of the last answer that the log or another evaluator vouches for, at some time. It needs r.mu.
 func (r *runner) coveredUntil(s *schedule, peers peerStatus, at logtypes.Time) logtypes.Time {
 	// A longer gap has been called unknown. To evaluate a stretch again does no harm, since it changed nothing the first time.
-	covered := max(r.rule.Now, r.rule.DefinedAt, at.Add(-s.unknownAfter()-watchdogTakes))
+	covered := max(unlessMisdated(r.rule.Now, at), unlessMisdated(r.rule.DefinedAt, at), at.Add(-s.unknownAfter()-watchdogTakes))
 	if peers.covered.IsZero() || r.latest != nil && peers.covered.Before(r.answered) {
 		return covered // any word of the rule is this runner's own
 	}

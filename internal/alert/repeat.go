@@ -41,7 +41,7 @@ func (s *sender) repeat(rule *rules.Rule, target rules.Target) time.Duration {
 	if !time.Now().Before(s.repeatAt) {
 		s.repeatAt, s.repeatingEnds = time.Now().Add(repeatEvery), target.RepeatUntil != 0
 		s.repeatedAt = time.Now()
-		if holdsLeases(rule, target) && s.repeatFiring(rule) != nil {
+		if holdsLeases(rule, target) && s.repeatFiring(rule, target) != nil {
 			s.repeatAt = time.Now().Add(3 * minBackoff)
 		}
 	}
@@ -54,7 +54,7 @@ func (s *sender) repeat(rule *rules.Rule, target rules.Target) time.Duration {
 	return time.Until(s.repeatAt)
 }
 
-func (s *sender) repeatFiring(rule *rules.Rule) error {
+func (s *sender) repeatFiring(rule *rules.Rule, target rules.Target) error {
 	r := s.runner
 	if r.directory.evaluator.clock.now() >= s.readAt.Add(notify.Lease) {
 		return nil // the log has been unreadable for so long that the call would end them
@@ -62,7 +62,7 @@ func (s *sender) repeatFiring(rule *rules.Rule) error {
 	r.mu.Lock()
 	alerts := withLatestValues(rule.Alerts, r.latest)
 	r.mu.Unlock()
-	return s.sendOnce(notify.Active(rule, alerts, r.annotations()))
+	return s.sendOnce(notify.ActiveFor(target, rule, alerts, r.annotations()))
 }
 
 // repeatEnds sends a page of ends, and has the log forget those that are owed no longer.

@@ -75,3 +75,31 @@ func TestWhatADeadTargetIsOwedIsErasedADayAfterARewind(t *testing.T) {
 		}
 	}
 }
+
+// COR1. The rules have a pending alert and a kept one from the time when the clock was ahead.
+func TestAlertsGoOnOnceAClockHasBeenSetRight(t *testing.T) {
+	withCluster(t, 1, 1, func(c *simCluster) {
+		c.fire("a")
+		c.addRuleAs(`{"sql": "SELECT 2", "every": "1s", "for": "10s", "keep_firing_for": "10s"}`)
+		c.wantOpen(5*time.Second, "a")
+		c.clock.by.Store(int64(2 * time.Hour))
+		c.fire("b")
+		time.Sleep(5 * time.Second)
+		c.clock.by.Store(0)
+		c.wantOpen(12*time.Second, "b")
+	})
+}
+
+// COR1. The leap passes for an outage, which ends in the future.
+func TestRulesAreNotHeldForAnOutageThatAWrongClockHasDated(t *testing.T) {
+	withIntake(t, func(c *simIntake) {
+		c.clock.by.Store(int64(2 * time.Hour))
+		time.Sleep(5 * time.Second)
+		c.clock.by.Store(0)
+		time.Sleep(30 * time.Second)
+		c.audience.wantHooked(c.t, "firing a")
+		c.stopIngest()
+		time.Sleep(30 * time.Second)
+		c.audience.wantHooked(c.t, "firing a, unknown")
+	})
+}

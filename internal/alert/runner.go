@@ -508,7 +508,7 @@ func (r *runner) newRecord(rule *rules.Rule, s *schedule, now logtypes.Time, que
 		Rule: r.id, Version: rule.Version, Now: now, Deadline: now.Add(queryTime + appendTimeout),
 		Labels: s.labelsJSON, Annotations: s.annotationsJSON, KeepUndelivered: true, WithStarts: true,
 		WithValues: notify.QuotesValues(s.annotationsJSON) || s.isPromQL(), // they have the metric's name
-		Muted:      r.directory.evaluator.cfg.Muted, CapsBacklogs: true, NextOutage: rule.UpcomingOutage(),
+		Muted:      r.directory.evaluator.cfg.Muted, CapsBacklogs: true, NextOutage: rule.UpcomingOutage(), MarksEnds: r.directory.evaluator.isAtV5(),
 	}
 }
 

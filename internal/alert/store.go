@@ -11,6 +11,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/alert/notify"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/version"
 	agreed "github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/control"
 	"github.com/lanternwatch/shardlog/internal/idempotency"
@@ -40,6 +41,8 @@ type Store struct {
 	PublicURL string
 	// Clock, if set, dates changes, so that one which was held up can't undo a later one.
 	Clock *agreed.Clock
+	// ClusterVersion is needed only to change rules.
+	ClusterVersion func() version.Cluster
 	// CheckPromQL refuses an expression that no rule can have. It is needed only to put rules.
 	CheckPromQL func(text string) error
 	// Charge counts a call against the tenant's rate, or refuses it. Only writes need it.
@@ -280,7 +283,7 @@ func (s *Store) replacement(ctx context.Context, by control.Grant, id rules.ID, 
 		return nil, err
 	}
 	record := &rules.PutRule{Rule: id, TenantName: by.Tenant.Name, Seen: seen, Definition: stored, Addresses: d.addresses(), Load: d.load()}
-	record.KeepsEnds, record.TellsTargets = true, true
+	record.KeepsEnds, record.TellsTargets, record.MarksEnds = true, true, s.ClusterVersion() >= version.V5
 	err = checkUsage(by.Tenant.Limits, &q, record)
 	if err == nil && old.Paused && !d.Paused {
 		record.Resumed, err = s.now(ctx)
@@ -341,7 +344,7 @@ func (s *Store) DeleteRule(ctx context.Context, by control.Grant, name string) e
 		if err := checkRevision(ctx, "rule", ruleRevision(q.Rule)); err != nil {
 			return nil, err
 		}
-		return &shard.RuleRecord{Change: &rules.PutRule{Rule: id, TenantName: tenant.Name, Seen: seen, WithStarts: true}, Call: call}, nil
+		return &shard.RuleRecord{Change: &rules.PutRule{Rule: id, TenantName: tenant.Name, Seen: seen, WithStarts: true, MarksEnds: s.ClusterVersion() >= version.V5}, Call: call}, nil
 	})
 	if apierr.Is(err, apierr.NotFound) {
 		return err

@@ -9,6 +9,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
+	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/clock/clocktest"
 	"github.com/lanternwatch/shardlog/internal/control"
 	"github.com/lanternwatch/shardlog/internal/idempotency"
@@ -170,7 +171,7 @@ func TestALoweredSizeLimitRefusesNoRepeat(t *testing.T) {
 		by, layout := control.Grant{Tenant: control.Tenant{ID: 1}}, shard.Layout{Shards: 1}
 		s := Store{
 			Log:    logtest.New(func(s logtypes.Shard) log.Machine { return shard.NewMachine(layout, s) }),
-			Layout: layout, Clock: clocktest.Run(t, 0), Peers: NewPeers(nil, nil), Charge: func(control.Tenant) error { return nil },
+			Layout: layout, Clock: clocktest.Run(t, 0), Peers: NewPeers(nil, nil), ClusterVersion: version.Latest, Charge: func(control.Tenant) error { return nil },
 		}
 		put := func(key string) (rule, dashboard error) {
 			_, rule = s.PutRule(clocktest.Arrive(t.Context(), key), by, "r", Definition{SQL: "SELECT 1 FROM logs", Paused: true}, false)

@@ -266,7 +266,7 @@ func Transition(before, observed []rules.Alert, now logtypes.Time, hold time.Dur
 		a.Since = now
 		switch {
 		case known && before[i].Firing:
-		case !known || restart:
+		case !known || restart || before[i].Since > now: // a clock that was ahead has been set right
 			a.Firing = hold == 0
 			set = append(set, a)
 		case hold == 0 || now >= before[i].Since.Add(hold):

@@ -11,8 +11,14 @@ import (
 )
 
 func (c *simCluster) retarget(id rules.ID, definition string, targets ...rules.Address) {
-	c.append(id, &rules.PutRule{Rule: id, TenantName: "t", Seen: 1 << 60, Definition: definition, Addresses: targets, KeepsEnds: true, TellsTargets: true})
+	c.append(id, &rules.PutRule{Rule: id, TenantName: "t", Seen: 1 << 60, Definition: definition, Addresses: targets, KeepsEnds: true, TellsTargets: true, MarksEnds: true, WithStarts: true})
 	time.Sleep(2 * pollEvery)
+}
+
+// silence lasts for a minute.
+func (c *simCluster) silence(id rules.ID, host string) {
+	silence := rules.Silence{Name: "s", Match: map[string]string{"host": host}, Until: logtypes.TimeOf(time.Now().Add(time.Minute))}
+	c.append(id, &rules.PutSilence{Tenant: id.Tenant, Silence: silence})
 }
 
 // U1.
@@ -43,14 +49,48 @@ func TestATargetThatIsAddedInASilenceIsToldWhenThatEnds(t *testing.T) {
 		c.retarget(id, plainRule+" ", pager)
 		c.fire("a")
 		c.wantOpen(2*time.Second, "a", notify.PagerDuty)
-		silence := rules.Silence{Name: "s", Match: map[string]string{"host": "a"}, Until: logtypes.TimeOf(time.Now().Add(time.Minute))}
-		c.append(id, &rules.PutSilence{Tenant: id.Tenant, Silence: silence})
+		c.silence(id, "a")
 		c.retarget(id, plainRule, pager, everyKind[0])
 		c.wantOpen(50*time.Second, "", notify.Webhook)
 		time.Sleep(20 * time.Second)
 		c.fire()
 		c.wantOpen(2*time.Second, "")
 		c.audience.wantHooked(c.t, "firing a target_added, resolved a")
+	})
+}
+
+// PGR5 and PGR6.
+func TestATargetThatWasNeverToldGetsNoRepeatAndNoEnd(t *testing.T) {
+	for _, isDeleted := range []bool{false, true} {
+		withCluster(t, 2, 1, func(c *simCluster) {
+			id, _ := c.addRule()
+			c.retarget(id, plainRule+" ", pager)
+			c.fire("a")
+			c.wantOpen(2*time.Second, "a", notify.PagerDuty)
+			c.silence(id, "a")
+			c.retarget(id, plainRule, everyKind...)
+			c.wantOpen(2*repeatEvery, "", notify.Webhook, notify.Alertmanager)
+			if isDeleted {
+				c.retarget(id, "")
+			}
+			c.fire()
+			c.wantOpen(2*time.Second, "")
+			c.audience.wantHooked(c.t, "")
+		})
+	}
+}
+
+func TestATargetThatReturnsInASilenceGetsTheEndOfWhatItWasTold(t *testing.T) {
+	withCluster(t, 2, 1, func(c *simCluster) {
+		id, _ := c.addRule()
+		c.fire("a")
+		c.wantOpen(2*time.Second, "a")
+		c.silence(id, "a")
+		c.retarget(id, plainRule+" ", pager)
+		c.retarget(id, plainRule, everyKind...)
+		c.fire()
+		c.wantOpen(2*time.Second, "")
+		c.audience.wantHooked(c.t, "firing a, resolved a")
 	})
 }
 

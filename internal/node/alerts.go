@@ -47,7 +47,7 @@ func (n *node) alertStore(queryNodes *rpc.Pool) *alert.Store {
 	peers := alert.NewPeers(queryNodes, queryMembers.founders(n.file))
 	queryMembers.watch(n, peers.SetMembers)
 	return &alert.Store{Log: n.log, Layout: n.layout(), Policy: n.notifyPolicy, Peers: peers, Redactor: notify.Redactor{Key: n.file.Secret}, PublicURL: n.site.PublicURL, Clock: n.clock,
-		CheckPromQL: prom.CheckRule}
+		ClusterVersion: n.view.ClusterVersion, CheckPromQL: prom.CheckRule}
 }
 
 func (n *node) evaluateAlerts(queries *query.Node, server *rpc.Server, queryNodes *rpc.Pool) {

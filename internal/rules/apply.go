@@ -139,13 +139,18 @@ func (r *PutRule) judge(m *Machine, at Entry) Outcome {
 		rule.TenantName, rule.Definition, rule.Load = r.TenantName, r.Definition, r.Load
 		rule.Defined, rule.DefinedAt, rule.Version = at.Position, at.Time, at.Position
 		if rule.Deleted() {
-			rule.resolveAll(at, r.WithStarts)
+			rule.resolveAll(at, r.WithStarts, r.MarksEnds)
 		}
 		for i, a := range rule.Alerts {
 			if !a.Firing && r.Resumed != 0 {
 				rule.Alerts[i].Since = r.Resumed
 			}
 			rule.Alerts[i].Lapse.Since = 0
+		}
+		for i, t := range rule.Targets {
+			if r.MarksEnds && t.Removed && slices.Contains(r.Addresses, t.Address) {
+				rule.Targets[i].Returned = !t.hasTakenAll()
+			}
 		}
 		added := rule.retarget(r.Addresses, r.KeepsEnds)
 		if r.TellsTargets && len(added) > 0 {
@@ -160,15 +165,15 @@ func (r *PutRule) judge(m *Machine, at Entry) Outcome {
 }
 
 // resolveAll ends what a deleted rule has told its targets, and its history.
-func (r *ruleState) resolveAll(at Entry, withStarts bool) {
+func (r *ruleState) resolveAll(at Entry, withStarts, marksEnds bool) {
 	set := ChangeSet{Recorded: at.Time, Now: at.Time, Deleted: true}
 	for _, a := range r.Alerts {
 		if a.Firing {
-			set.Changes = append(set.Changes, Change{State: Resolved, Labels: a.Labels, Silenced: a.Silenced})
+			set.Changes = append(set.Changes, a.end(marksEnds))
 		}
 	}
 	if r.Error != "" {
-		set.Changes = append(set.Changes, Change{State: Withdrawn, Labels: r.UnknownLabels, Silenced: r.UnknownSilenced})
+		set.Changes = append(set.Changes, r.endOfUnknown(Withdrawn, marksEnds))
 	}
 	if withStarts {
 		r.addStarts(set.Changes)
@@ -295,7 +300,7 @@ func (r *Evaluation) judgeAnswer(
 		return Stale
 	}
 	if rule.Error != "" {
-		set.Changes = []Change{{State: Known, Labels: rule.UnknownLabels, Silenced: rule.UnknownSilenced}}
+		set.Changes = []Change{next.endOfUnknown(Known, r.MarksEnds)}
 	}
 	alerts, changes, ok := r.ApplyTo(next.Alerts)
 	if !ok {
@@ -369,7 +374,7 @@ func (r *Evaluation) ApplyTo(before []Alert) (after []Alert, changes []Change, o
 		case a.Firing && replaced && (!a.IsWithheld() || !r.Set[i].Firing):
 			return nil, nil, false
 		case a.Firing && gone && !replaced:
-			end := Change{State: Resolved, Labels: a.Labels, Silenced: a.Silenced}
+			end := a.end(r.MarksEnds)
 			if r.WithValues {
 				end.Values = a.Values
 			}

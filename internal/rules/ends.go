@@ -69,7 +69,7 @@ func (r *ruleState) oweEnds(target *Target, through uint64, until logtypes.Time)
 	}
 	for _, set := range r.changes {
 		for seq := max(set.First, target.Delivered+1); seq <= min(set.Last(), through); seq++ {
-			if change := set.Changes[seq-set.First]; change.State.IsEnd() && !change.Silenced && (len(target.Awaited) == 0 || target.Gets(seq, change)) {
+			if change := set.Changes[seq-set.First]; change.State.IsEnd() && !change.Silenced && target.MayKnow(change.For) && (len(target.Awaited) == 0 || target.Gets(seq, change)) {
 				merge(End{change, seq, seq, set.Now, until})
 				target.FirstEnd, target.RepeatUntil = cmp.Or(target.FirstEnd, seq), max(target.RepeatUntil, until)
 			}

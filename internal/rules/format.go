@@ -33,6 +33,7 @@ const (
 	tagUnresolved     codec.Tag = 209
 	tagPurgeKeepsEnds codec.Tag = 210
 	tagKept           codec.Tag = 233
+	tagMarksEnds      codec.Tag = 234
 )
 
 func (r *PutRule) Code(c *codec.Codec, call []codec.Section) {
@@ -45,7 +46,7 @@ func (r *PutRule) Code(c *codec.Codec, call []codec.Section) {
 	c.Require(len(r.Addresses) <= maxTargets && (r.Definition != "" || len(r.Addresses) == 0))
 	resumed := codec.Optional(tagResumed, r.Resumed != 0, func(c *codec.Codec) { codec.Signed(c, &r.Resumed) })
 	c.Sections(append(call, codec.FlagSection(tagWithStarts, &r.WithStarts), resumed,
-		codec.FlagSection(tagTellsTargets, &r.TellsTargets), codec.FlagSection(tagKeepsEnds, &r.KeepsEnds))...)
+		codec.FlagSection(tagTellsTargets, &r.TellsTargets), codec.FlagSection(tagKeepsEnds, &r.KeepsEnds), codec.FlagSection(tagMarksEnds, &r.MarksEnds))...)
 }
 
 func (r *Evaluation) Code(c *codec.Codec, _ []codec.Section) {
@@ -67,7 +68,7 @@ func (r *Evaluation) Code(c *codec.Codec, _ []codec.Section) {
 		codec.Optional(tagOutage, r.Outage != 0, func(c *codec.Codec) { codec.Number(c, &r.Outage) }),
 		codec.FlagSection(tagMuted, &r.Muted), codec.FlagSection(tagCapsBacklogs, &r.CapsBacklogs),
 		codec.FlagSection(tagErasure, &r.Erasure), codec.FlagSection(tagOnlyValues, &r.OnlyValues),
-		codec.Optional(tagKept, len(r.Kept) > 0, func(c *codec.Codec) { codeAlerts(c, &r.Kept) }))
+		codec.Optional(tagKept, len(r.Kept) > 0, func(c *codec.Codec) { codeAlerts(c, &r.Kept) }), codec.FlagSection(tagMarksEnds, &r.MarksEnds))
 	c.Require(!r.Erasure || len(r.Error)+len(r.Positions)+len(r.Set) == 0)
 	c.Require(slices.IsSorted(r.Gone))
 	c.Require(r.Error == "" || len(r.Positions)+len(r.Set)+len(r.Gone) == 0)
@@ -216,7 +217,7 @@ func codeTarget(c *codec.Codec, t *Target) {
 	codec.Number(c, &t.Delivered)
 	hasRepeatUntil, hasFirstEnd, hasAwaited := t.RepeatUntil != 0, t.FirstEnd != 0, len(t.Awaited) > 0
 	hasAdded, hasResolves := t.Added != 0, len(t.Resolves) > 0
-	codeFlags(c, &t.Removed, &hasRepeatUntil, &hasFirstEnd, &hasAwaited, &hasAdded, &hasResolves)
+	codeFlags(c, &t.Removed, &hasRepeatUntil, &hasFirstEnd, &hasAwaited, &hasAdded, &hasResolves, &t.Returned)
 	codec.Number(c, &t.Until)
 	if hasRepeatUntil {
 		codec.Signed(c, &t.RepeatUntil)

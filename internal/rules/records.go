@@ -35,6 +35,8 @@ type PutRule struct {
 	KeepsEnds bool
 	// TellsTargets has the targets that it adds told of what holds: see untold.go. It takes cluster version 4.
 	TellsTargets bool
+	// MarksEnds is as in Evaluation.
+	MarksEnds bool
 }
 
 // Evaluation records an answer that changes a rule's alerts, or that the rule is unknown.
@@ -91,6 +93,9 @@ type Evaluation struct {
 	Unverified bool
 	// Kept has the Labels and the Lapse of all alerts that an answer leaves firing without their rows. It is ordered by labels.
 	Kept []Alert
+
+	// MarksEnds keeps ends from the targets that were never told of their beginnings. It takes cluster version 5.
+	MarksEnds bool
 }
 
 // Delivered says that an address has taken a rule's changes up to Seq. Numbers are

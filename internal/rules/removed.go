@@ -52,7 +52,7 @@ func (t Target) Gets(seq uint64, c Change) bool {
 	if c.Silenced || c.Erased() { // it may have been erased while the target was off the list
 		return false
 	}
-	if c.For > Everyone && t.Added < c.For {
+	if c.State.IsEnd() && !t.MayKnow(c.For) || !c.State.IsEnd() && c.For > Everyone && t.Added < c.For {
 		return false
 	}
 	if !t.Removed || seq <= t.Until {

@@ -128,6 +128,8 @@ type Target struct {
 	FirstEnd    uint64
 	// Added is the record that last listed it anew, or zero before cluster version 4.
 	Added logtypes.Position
+	// Returned says that it had been removed then, and was still owed something. It takes cluster version 5.
+	Returned bool
 	// Resolves has the keys of the ends that were given up as changes, and that it is still owed: see resolves.go.
 	Resolves []DedupKey
 }
@@ -186,6 +188,7 @@ type Change struct {
 	// A Silenced change is not sent. A Released one repeats a silenced beginning, whose silence has ended.
 	Silenced, Released bool
 	// For, if set, makes it a Released one that repeats a beginning which was sent. It goes only to the targets with that mark.
+	// An end that has it goes only to the others, from cluster version 5.
 	For logtypes.Position
 }
 

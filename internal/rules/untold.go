@@ -21,6 +21,27 @@ func (a Alert) IsWithheld() bool { return a.Silenced || a.Untold != 0 }
 // IsUnknownWithheld reports whether the rule is unknown, and some target has yet to be told.
 func (r *Rule) IsUnknownWithheld() bool { return r.UnknownSilenced || r.UnknownUntold != 0 }
 
+// MayKnow reports whether the target may have been told of something that has a mark, or none. Repeats and ends go by it.
+func (t Target) MayKnow(mark logtypes.Position) bool {
+	return mark <= Everyone || t.Added < mark || t.Returned
+}
+
+// end returns the change that ends an alert. If it has the alert's mark, it goes only to the targets that may know of that.
+func (a Alert) end(isMarked bool) Change {
+	end := Change{State: Resolved, Labels: a.Labels, Silenced: a.Silenced}
+	if isMarked && a.Untold > Everyone {
+		end.For = a.Untold
+	}
+	return end
+}
+
+// endOfUnknown is the same for the rule's being unknown.
+func (r *Rule) endOfUnknown(state ChangeState, isMarked bool) Change {
+	end := Alert{Labels: r.UnknownLabels, Silenced: r.UnknownSilenced, Untold: r.UnknownUntold}.end(isMarked)
+	end.State = state
+	return end
+}
+
 // markUntold leaves out what is silenced, since all targets are told of that when its silence ends.
 func (r *Rule) markUntold(mark logtypes.Position) {
 	widen := func(old logtypes.Position) logtypes.Position {

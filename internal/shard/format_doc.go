@@ -165,6 +165,8 @@ package shard
 //   - 209, in Delivered: The 16-byte keys of the resolves that PagerDuty is still owed.
 //   - 210, in PurgeTenant: Empty. Deleted rules stay for the repeats and resolves that they owe.
 //   - 233, in Evaluation, from version 4: The alerts that go on firing without their rows, with only their labels and lapses.
+//   - 234, in Evaluation and PutRule, from version 5: Empty. An end has the mark of the targets that were not told of its beginning,
+//     and a target that is listed again while it is owed something gets the flag 64.
 //   - 102, in Salvage, from version 3 as are the next five: Nothing. The datasets keep their retired deletes.
 //   - 150, in Data; snapshot, from version 4: Nothing, and it says that this version is active; the position of
 //     the first record that said so. The record NoteFinalized (101) has no fields, and says the same.

@@ -58,17 +58,22 @@ func Notice(rule *rules.Rule, record *rules.Evaluation) Message {
 	return Message{Recorded: record.Now, rule: rule, set: set, change: rules.Change{State: rules.Unknown, Labels: record.Labels, Outage: record.Outage}, notice: true}
 }
 
-// Active describes what fires now as if each alert had just fired, for an Alertmanager.
+// Active describes what fires now as if each alert had just fired.
 func Active(rule *rules.Rule, alerts []rules.Alert, annotations string) []Message {
+	return ActiveFor(rules.Target{}, rule, alerts, annotations)
+}
+
+// ActiveFor leaves out what a target has yet to be told.
+func ActiveFor(to rules.Target, rule *rules.Rule, alerts []rules.Alert, annotations string) []Message {
 	var messages []Message
 	for _, a := range alerts {
-		if a.Firing && !a.Silenced {
+		if a.Firing && !a.Silenced && to.MayKnow(a.Untold) {
 			set := &rules.ChangeSet{Now: a.Since, Annotations: annotations}
 			change := rules.Change{State: rules.Firing, Labels: a.Labels, Values: a.Values, Start: a.Start}
 			messages = append(messages, Message{rule: rule, set: set, change: change})
 		}
 	}
-	if rule.Error != "" && !rule.UnknownSilenced {
+	if rule.Error != "" && !rule.UnknownSilenced && to.MayKnow(rule.UnknownUntold) {
 		set := &rules.ChangeSet{Annotations: annotations, Error: rule.Error}
 		messages = append(messages, Message{rule: rule, set: set, change: rules.Change{State: rules.Unknown, Labels: rule.UnknownLabels, Outage: rule.Outage}})
 	}
@@ -146,6 +151,7 @@ func (m Message) JSON(publicURL string) []byte {
 		body.State = rules.Known.String()
 	}
 	switch {
+	case m.IsEnd():
 	case m.change.For == rules.Everyone:
 		body.Reason = "rollback"
 	case m.change.For != 0:
