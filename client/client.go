@@ -414,9 +414,13 @@ func parseError(resp *http.Response, body []byte) *Error {
 	var reply struct{ Error Error }
 	if json.Unmarshal(body, &reply) != nil || reply.Error.Code == "" {
 		reply.Error = Error{Code: "http", Message: resp.Status} // from a load balancer, say
-		var ofPrometheus struct{ ErrorType, Error string }
-		if json.Unmarshal(body, &ofPrometheus) == nil && ofPrometheus.ErrorType != "" {
-			reply.Error = Error{Code: ofPrometheus.ErrorType, Message: ofPrometheus.Error}
+		var ofPrometheus struct { // It has Shardlog's other fields beside its text.
+			Error
+			Text string `json:"error"`
+		}
+		if json.Unmarshal(body, &ofPrometheus) == nil && ofPrometheus.Code != "" && ofPrometheus.Text != "" {
+			reply.Error = ofPrometheus.Error
+			reply.Error.Message = ofPrometheus.Text
 		}
 		if bytes.Contains(body, []byte("to an HTTPS server")) {
 			reply.Error.Message = "this address speaks TLS: use https://"

@@ -25,6 +25,8 @@ const (
 	StaleBits = 0x7ff0000000000002
 	// MaxMillis is the last time that a sample may have, at the end of 2261.
 	MaxMillis = 9_214_646_400_000 - 1
+	// MaxLabelBytes is the longest value that Prometheus's engine can hold in a label.
+	MaxLabelBytes = 1<<24 - 1
 	// millisScale is the scale of a time column in milliseconds.
 	millisScale = 6
 )

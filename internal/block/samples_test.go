@@ -300,3 +300,19 @@ func TestStoredBlockOfSamples(t *testing.T) {
 	table, _ := stored.ReadSeries(data)
 	fixture.Lines(t, "samples.keys", []string{fmt.Sprintf("%x %x", table.AppendKeys(nil)[:8], table.IDs[0])})
 }
+
+// BND8.
+func TestTheSizeOfATableIsKnownBeforeItIsRead(t *testing.T) {
+	r := rand.New(rand.NewPCG(8, 8))
+	for range 100 {
+		b := randomSampleBlock(t, r, sampleSet{})
+		table, err := b.ReadSeries(b.Data())
+		if err != nil {
+			t.Fatal(err)
+		}
+		const slack = 1024
+		if got, want := b.SeriesBytes(b.Data()), int64(table.Size()); got < want*9/10-slack || got > 3*want+slack {
+			t.Fatalf("%d bytes were expected, and the table has %d", got, want)
+		}
+	}
+}

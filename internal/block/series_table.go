@@ -2,6 +2,7 @@ package block
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"slices"
 	"sort"
@@ -88,6 +89,30 @@ func (h *Header) ReadSeries(data []byte) (*SeriesTable, error) {
 		return t, t.encodeValues(&Block{h, data})
 	}
 	return t, nil
+}
+
+// SeriesBytes is about the Size of what ReadSeries would return for the same bytes. It decodes nothing.
+func (h *Header) SeriesBytes(data []byte) int64 {
+	const bytesPerSeries, bytesPerLabel, bytesPerEntry, bytesPerRun = 28, 164, 4, 12
+	size := h.TextBytes + bytesPerSeries*int64(h.Series)
+	for i, at := range h.places {
+		if e := h.entry(i); e.kind == String && int64(at.offset) < int64(len(data)) {
+			runs, _ := binary.Uvarint(data[at.offset:]) // ReadSeries finds any damage.
+			size += bytesPerLabel + bytesPerEntry*int64(e.entries) + bytesPerRun*int64(min(runs+1, uint64(e.count)))
+		}
+	}
+	return size
+}
+
+// ListBytes bounds the memory that ListLabels takes.
+func (h *Header) ListBytes(label string) int64 {
+	const bytesPerEntry, bytesPerRun = 32, 24
+	i, end := h.Find(FieldOfLabel(label))
+	if label == "" || i == end {
+		return 0
+	}
+	e := h.entry(i)
+	return int64(e.length) + int64(e.textBytes) + bytesPerEntry*int64(e.entries) + bytesPerRun*int64(min(e.count, h.Series))
 }
 
 func (t *SeriesTable) readLabel(d *decoder, e *entry, name string, rows int) {

@@ -276,6 +276,13 @@ func (t *task) compact(ctx context.Context, j plan.Job) error {
 		headers[i] = b.Header
 	}
 	runs := t.policy.Runs(headers)
+	if j.Inputs[0].IsSamples() {
+		sizes := make([]int64, len(inputs))
+		for i, b := range inputs {
+			sizes[i] = b.SeriesBytes(b.Data())
+		}
+		runs = t.policy.SampleRuns(runs, sizes)
+	}
 	for _, run := range runs {
 		part := j.Part(run)
 		if len(runs) == 1 && len(inputs) == planned || part.Changes() {

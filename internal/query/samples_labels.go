@@ -15,13 +15,16 @@ type labelSearch struct {
 	*SampleReader
 	label string
 	found map[string]bool
-	// unpaid is the memory that has not been charged yet.
-	unpaid int
+	// Only the least most texts are wanted, and so none from ceiling on, unless that is empty.
+	most    int
+	ceiling string
+	// credit is the memory that has been charged ahead, and read the text since the last turn.
+	credit, read int
 }
 
-// Labels returns the values that a label has in the series that a selector matches, sorted. For the empty label it returns their labels' names.
-func (r *SampleReader) Labels(ctx context.Context, s series.Selector, label string) ([]string, error) {
-	search := &labelSearch{SampleReader: r, label: label, found: map[string]bool{}}
+// Labels returns at least the first most of the values that a label has in the series that a selector matches, sorted. For the empty label it returns their labels' names.
+func (r *SampleReader) Labels(ctx context.Context, s series.Selector, label string, most int) ([]string, error) {
+	search := &labelSearch{SampleReader: r, label: label, most: most, found: map[string]bool{}}
 	var err error
 	if len(s.Matchers) > 0 {
 		err = search.readSeries(ctx, r.partsOf(&s), s.Matchers)
@@ -31,32 +34,55 @@ func (r *SampleReader) Labels(ctx context.Context, s series.Selector, label stri
 	return slices.Sorted(maps.Keys(search.found)), err
 }
 
-func (s *labelSearch) note(text string) {
-	const bytesPerEntry = 64
-	if !s.found[text] {
-		s.found[strings.Clone(text)], s.unpaid = true, s.unpaid+len(text)+bytesPerEntry
+// note charges for a text before it keeps it, and takes turns, since many series may share a long one.
+func (s *labelSearch) note(ctx context.Context, text string) error {
+	const chargeStep, bytesPerTurn = 16 << 10, 1 << 20
+	s.read += bytesPerListed + len(text)
+	if s.read > bytesPerTurn {
+		s.read = 0
+		if err := s.Yield(ctx); err != nil {
+			return err
+		}
 	}
-}
-
-func (s *labelSearch) pay() error {
-	bytes := s.unpaid
-	if bytes == 0 {
+	if !s.wants(text) {
 		return nil
 	}
-	s.unpaid = 0
-	return s.Charge(int64(bytes))
+	s.credit -= bytesPerListed + len(text)
+	if s.credit < 0 {
+		if err := s.Charge(int64(chargeStep - s.credit)); err != nil {
+			return err
+		}
+		s.credit = chargeStep
+	}
+	s.found[strings.Clone(text)] = true
+	if len(s.found)/2 > s.most {
+		rest := slices.Sorted(maps.Keys(s.found))[s.most:]
+		for _, text := range rest {
+			delete(s.found, text)
+			s.credit += bytesPerListed + len(text)
+		}
+		s.ceiling = rest[0]
+	}
+	return nil
+}
+
+const bytesPerListed = 96
+
+func (s *labelSearch) wants(text string) bool {
+	return (s.ceiling == "" || text < s.ceiling) && !s.found[text]
 }
 
 func (s *labelSearch) readSeries(ctx context.Context, parts []scan.Part, matchers []series.Matcher) error {
 	const mostSeries = 1 << 16 // Remembering series only saves work, and is not charged.
-	onSeries := func(labels []series.Label) {
-		for _, l := range labels {
+	onSeries := func(labels []series.Label) (err error) {
+		for i := 0; i < len(labels) && err == nil; i++ {
 			if s.label == "" {
-				s.note(l.Name)
-			} else if l.Name == s.label {
-				s.note(l.Value)
+				err = s.note(ctx, labels[i].Name)
+			} else if labels[i].Name == s.label {
+				err = s.note(ctx, labels[i].Value)
 			}
 		}
+		return err
 	}
 	var seen *series.Selection
 	return s.each(ctx, parts, func(ctx context.Context, b *scan.SampleBlock) error {
@@ -64,10 +90,7 @@ func (s *labelSearch) readSeries(ctx context.Context, parts []scan.Part, matcher
 			seen = series.NewSelection(matchers, onSeries)
 			seen.WithoutSamples = true
 		}
-		if err := addBlock(ctx, seen, b); err != nil {
-			return err
-		}
-		return s.pay()
+		return addBlock(ctx, seen, b)
 	})
 }
 
@@ -78,14 +101,20 @@ func (s *labelSearch) readLists(ctx context.Context, parts []scan.Part) error {
 		var doubtful []scan.Part
 		s.slot.Release()
 		err := s.scanner.ListLabels(ctx, &s.job, parts, s.label, func(p scan.Part, list []string) error {
+			defer s.slot.Release()
+			if err := s.slot.Acquire(ctx); err != nil {
+				return err
+			}
 			if p.Within == scan.Times(p.Block) && len(p.Snapshot.DeletesFor(p.Block)) == 0 {
 				for _, text := range list {
-					s.note(text)
+					if err := s.note(ctx, text); err != nil {
+						return err
+					}
 				}
-			} else if slices.ContainsFunc(list, func(text string) bool { return !s.found[text] }) {
+			} else if slices.ContainsFunc(list, s.wants) {
 				doubtful = append(doubtful, p)
 			}
-			return s.pay()
+			return nil
 		})
 		if err != nil {
 			return err

@@ -28,8 +28,10 @@ type SampleReader struct {
 	scanner   *scan.Scanner
 	job       scan.Job
 	snapshots []scan.Snapshot
-	slot      *sched.Slot
-	limits    quota.Limits
+	// visiting is set while a block is visited, on the scan's processor.
+	visiting context.Context
+	slot     *sched.Slot
+	limits   quota.Limits
 	// These sum up the selections so far. earliest is in nanoseconds.
 	series, earliest int64
 	ranges           []sql.Range
@@ -38,7 +40,12 @@ type SampleReader struct {
 }
 
 // Yield lets other queries have the processor, if this one has had its turn. Call it every few milliseconds of work.
-func (r *SampleReader) Yield(ctx context.Context) error { return r.slot.Yield(ctx) }
+func (r *SampleReader) Yield(ctx context.Context) error {
+	if r.visiting != nil {
+		return sql.Pause(r.visiting)
+	}
+	return r.slot.Yield(ctx)
+}
 
 // Charge counts memory against the query. After an error the query must end.
 func (r *SampleReader) Charge(bytes int64) error { return r.job.Memory.Grow(bytes) }
@@ -60,20 +67,25 @@ func (r *SampleReader) partsOf(s *series.Selector) []scan.Part {
 func (r *SampleReader) each(ctx context.Context, parts []scan.Part, visit func(context.Context, *scan.SampleBlock) error) error {
 	r.stats.BlocksScanned += int64(len(parts))
 	r.slot.Release()
-	if err := r.scanner.EachSampleBlock(ctx, &r.job, parts, visit); err != nil {
+	err := r.scanner.EachSampleBlock(ctx, &r.job, parts, func(ctx context.Context, b *scan.SampleBlock) error {
+		r.visiting = ctx
+		defer func() { r.visiting = nil }()
+		return visit(ctx, b)
+	})
+	if err != nil {
 		return err
 	}
 	return r.slot.Acquire(ctx)
 }
 
 // Select finds the series that a selector matches, and their samples if those are wanted. It calls onSeries as
-// series.NewSelection says, which returns the memory that it keeps. All stays charged to the query.
+// series.NewSelection says, which must charge for what it keeps. All stays charged to the query.
 func (r *SampleReader) Select(ctx context.Context, s series.Selector, withSamples bool, known *block.SeriesIndex,
-	onSeries func([]series.Label) (bytes int),
+	onSeries func([]series.Label) error,
 ) (*series.Selection, error) {
 	const chargeStep = 32 << 10
-	kept, charged := 0, 0
-	found := series.NewSelection(s.Matchers, func(labels []series.Label) { kept += onSeries(labels) })
+	charged := 0
+	found := series.NewSelection(s.Matchers, onSeries)
 	found.WithoutSamples, found.Known, r.selections = !withSamples, *known, append(r.selections, found)
 	parts := r.partsOf(&s)
 	found.OnlyLatest = s.OnlyLatest
@@ -88,7 +100,7 @@ func (r *SampleReader) Select(ctx context.Context, s series.Selector, withSample
 		if err == nil {
 			err = r.limits.Check(quota.QuerySamples, r.stats.RowsScanned+found.Samples())
 		}
-		if more := kept + found.Size() - charged; err == nil && more > chargeStep {
+		if more := found.Size() - charged; err == nil && more > chargeStep {
 			charged += more
 			err = r.Charge(int64(more))
 		}

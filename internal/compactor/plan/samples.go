@@ -56,6 +56,27 @@ func (p Policy) fitSamples(blocks []*shard.Block) (n int, full bool) {
 	return len(blocks), false
 }
 
+// SampleRuns divides runs of samples further, since their merge holds all the inputs' labels decoded. sizes has the memory of each input's.
+func (p Policy) SampleRuns(runs []Run, sizes []int64) (parts []Run) {
+	limit := int64(math.MaxInt64)
+	if p.JobBytes > 0 {
+		limit = p.JobBytes * 5 / 16 // as for text, so that a query can read the outputs
+	}
+	for _, run := range runs {
+		for from := run.From; from < run.To; {
+			part, size := Run{From: from, To: from + 1}, sizes[from]
+			for ; part.To < run.To && size+sizes[part.To] <= limit; part.To++ {
+				size += sizes[part.To]
+			}
+			// Blocks with the same series make one no larger, so only a block that is large by itself ends its merging.
+			part.Full = run.Full || part.To == from+1 && size > limit/2 && run.To > run.From+1
+			part.DecodedBytes = run.DecodedBytes + size
+			parts, from = append(parts, part), part.To
+		}
+	}
+	return parts
+}
+
 // SampleCuts is Cuts for samples.
 func SampleCuts(times []int64) []int64 {
 	cuts, slack := Cuts(times), int64(sampleSlack)

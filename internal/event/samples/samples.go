@@ -44,8 +44,6 @@ const (
 	reserveStep, partSamples = 256 << 10, 1 << 14
 	// pauseStep is the work between two pauses, in bytes of text that may have been read. Labels and series have costs besides.
 	pauseStep, workPerLabel, workPerSeries = 8 << 20, 64, 256
-	// longestValue is the most that Prometheus's engine can hold in a label.
-	longestValue = 1<<24 - 1
 )
 
 // ErrMalformed refuses a whole request.
@@ -260,7 +258,7 @@ func (p *parser) addLabel(name, text, spelling []byte) {
 	case p.fault != nil || p.ended != nil || p.to.Pending() > maxLabels:
 	case len(text) > p.MaxValueBytes:
 		p.fault = fmt.Errorf("the value of its label %.300q is longer than the tenant's limit value_bytes of %d", name, p.MaxValueBytes)
-	case len(text) > longestValue:
+	case len(text) > block.MaxLabelBytes:
 		p.fault = fmt.Errorf("the value of its label %.300q has 16 MiB or more, which PromQL can't read", name)
 	default:
 		p.fault = p.to.Label(name, text, spelling)

@@ -17,6 +17,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/admit/budget"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/query"
+	"github.com/lanternwatch/shardlog/internal/sql/functions"
 )
 
 const (
@@ -35,16 +36,24 @@ var language = parser.NewParser(parser.Options{
 	EnableExperimentalFunctions: true, ExperimentalDurationExpr: true, EnableExtendedRangeSelectors: true, EnableBinopFillModifiers: true,
 })
 
-// Parse reads an expression as queries do. Its error is an apierr.BadQuery.
-func Parse(expr string) (parser.Expr, error) {
-	if err := checkLength(expr); err != nil {
-		return nil, err
+// parsing lets one expression with large patterns be parsed at a time outside a query, where no account bounds its memory.
+var parsing sync.Mutex
+
+// typeOf reads an expression as queries do. Its error is an apierr.BadQuery.
+func typeOf(expr string) (parser.ValueType, error) {
+	var p patterns
+	if err := p.addText(expr); err != nil {
+		return "", err
+	}
+	if p.allSteps > functions.MaxPatternSteps {
+		parsing.Lock()
+		defer parsing.Unlock()
 	}
 	parsed, err := language.ParseExpr(expr)
 	if err != nil {
-		return nil, apierr.New(apierr.BadQuery, "%w", err)
+		return "", apierr.New(apierr.BadQuery, "%w", err)
 	}
-	return parsed, nil
+	return parsed.Type(), p.addCalls(parsed)
 }
 
 // Store is what a query node does.
@@ -125,7 +134,7 @@ type Result struct {
 func (e *Engine) Instant(ctx context.Context, tenant query.Tenant, req Request) (*Result, error) {
 	req.Step = 0
 	var value parser.Value
-	result, err := e.evaluate(ctx, tenant, req, func(v parser.Value, _ *query.SampleReader) error {
+	result, err := e.evaluate(ctx, tenant, req, func(v parser.Value, _ *snapshot) error {
 		if matrix, isPooled := v.(promql.Matrix); isPooled {
 			matrix = slices.Clone(matrix)
 			for i := range matrix {
@@ -145,23 +154,23 @@ func (e *Engine) Instant(ctx context.Context, tenant query.Tenant, req Request) 
 }
 
 // evaluate gives use the value, which is good only during that call. The caller must release the result's reading.
-func (e *Engine) evaluate(ctx context.Context, tenant query.Tenant, req Request, use func(parser.Value, *query.SampleReader) error) (result *Result, err error) {
+func (e *Engine) evaluate(ctx context.Context, tenant query.Tenant, req Request, use func(parser.Value, *snapshot) error) (result *Result, err error) {
 	result, req.Text = new(Result), req.Expr
-	if err := checkLength(req.Expr); err != nil {
-		return nil, err
-	}
 	if req.Lookback <= 0 {
 		req.Lookback = defaultLookback
 	}
 	result.Reading, err = e.store.ReadSamples(ctx, tenant, req.SampleRequest, func(ctx context.Context, r *query.SampleReader) error {
 		s := &snapshot{ctx: ctx, reader: r, lookback: req.Lookback.Milliseconds(), tenant: tenant.ID, dataset: req.Dataset}
+		if err := s.admit(req.Expr); err != nil {
+			return err
+		}
 		if !req.NoCache {
 			s.known = e.known.current()
 		}
 		defer func() { e.recalledSeries.Add(s.recalled) }()
 		finish := func(o outcome) error {
 			result.Warnings, result.Infos = o.warnings, o.infos
-			return use(o.value, r)
+			return use(o.value, s)
 		}
 		if req.Step > 0 {
 			return e.runSteps(s, tenant, req, finish)
@@ -188,14 +197,27 @@ func (e *Engine) run(s *snapshot, req Request, use func(outcome) error) error {
 		return apierr.New(apierr.BadQuery, "invalid parameter \"query\": %w", err)
 	}
 	defer q.Close()
-	s.cost, err = costOf(q.Statement().(*parser.EvalStmt))
-	if err == nil {
-		err = s.reader.Charge(s.cost.bytes)
-	}
+	statement := q.Statement().(*parser.EvalStmt)
+	s.cost, err = costOf(statement)
 	if err != nil {
 		return err
 	}
-	out := q.Exec(s.ctx)
+	all := s.patterns // It is a copy, since a range query may be run twice.
+	if err := all.addCalls(statement.Expr); err != nil {
+		return err
+	}
+	if err := s.take(s.cost.bytes + all.bytes() - s.patterns.bytes()); err != nil {
+		return err
+	}
+	s.patterns.steps, s.hasSelected, s.info = all.steps, false, nil
+	isWatched := false
+	out := q.Exec(withPause(s.ctx, func() error {
+		if s.hasSelected && !isWatched {
+			isWatched = true
+			s.watch(statement.Expr, s.cost.steps)
+		}
+		return s.pause()
+	}))
 	switch _, tooMany := errors.AsType[promql.ErrTooManySamples](out.Err); {
 	case s.failure != nil:
 		return s.failure

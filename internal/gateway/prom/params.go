@@ -132,7 +132,8 @@ func (p *params) dropsNamesLate() (asked bool) {
 	return asked
 }
 
-func (p *params) selectors() [][]*labels.Matcher {
+// selectors parses match[], once a query has admitted its texts.
+func (p *params) selectors() ([][]*labels.Matcher, error) {
 	selectors, err := language.ParseMetricSelectors(p.Form["match[]"])
 	if err != nil {
 		p.refuse("match[]", "%v", err)
@@ -146,7 +147,7 @@ func (p *params) selectors() [][]*labels.Matcher {
 			p.refuse("match[]", "match[] must contain at least one non-empty matcher")
 		}
 	}
-	return selectors
+	return selectors, p.err
 }
 
 func (p *params) sampleRequest() query.SampleRequest {

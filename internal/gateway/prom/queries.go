@@ -3,6 +3,7 @@ package prom
 import (
 	"context"
 	"encoding/json"
+	"math"
 	"net/http"
 	"runtime"
 	"slices"
@@ -75,14 +76,14 @@ func (e *Engine) serveQuery(p *params, tenant query.Tenant, req Request) (http.H
 	}
 	var out encoder
 	var isCut bool
-	result, err := e.evaluate(p.Context(), tenant, req, func(v parser.Value, r *query.SampleReader) error {
+	result, err := e.evaluate(p.Context(), tenant, req, func(v parser.Value, s *snapshot) error {
 		switch all := v.(type) {
 		case promql.Vector:
 			v, isCut = firstOf(all, limit)
 		case promql.Matrix:
 			v, isCut = firstOf(all, limit)
 		}
-		out = encoder{reader: r}
+		out = encoder{snapshot: s}
 		out.value(v)
 		return out.err
 	})
@@ -107,7 +108,7 @@ func noteCut(warnings []string, isCut bool) []string {
 type listing func(q storage.Querier, selectors [][]*labels.Matcher, limit int, out *encoder) (isCut bool, err error)
 
 func (e *Engine) serveListing(p *params, tenant query.Tenant, list listing) (http.Handler, error) {
-	req, selectors, limit := p.sampleRequest(), p.selectors(), p.limit()
+	req, limit := p.sampleRequest(), p.limit()
 	start, end := p.time("start", earliest), p.time("end", latest)
 	if p.err != nil {
 		return nil, p.err
@@ -115,9 +116,17 @@ func (e *Engine) serveListing(p *params, tenant query.Tenant, list listing) (htt
 	req.Text = strings.Join(append([]string{p.URL.Path}, p.Form["match[]"]...), " ")
 	var out encoder
 	var isCut bool
-	reading, err := e.store.ReadSamples(p.Context(), tenant, req, func(ctx context.Context, r *query.SampleReader) (err error) {
-		out = encoder{reader: r}
-		isCut, err = list(&querier{&snapshot{ctx: ctx, reader: r}, start.UnixMilli(), end.UnixMilli()}, selectors, limit, &out)
+	reading, err := e.store.ReadSamples(p.Context(), tenant, req, func(ctx context.Context, r *query.SampleReader) error {
+		s := &snapshot{ctx: ctx, reader: r}
+		if err := s.admit(p.Form["match[]"]...); err != nil {
+			return err
+		}
+		selectors, err := p.selectors()
+		if err != nil {
+			return err
+		}
+		out = encoder{snapshot: s}
+		isCut, err = list(&querier{s, start.UnixMilli(), end.UnixMilli()}, selectors, limit, &out)
 		if err != nil {
 			return err
 		}
@@ -166,7 +175,7 @@ func (e *Engine) serveLabels(r *http.Request, tenant query.Tenant) (http.Handler
 		}
 		var all []string
 		for _, matchers := range selectors {
-			some, _, err := q.LabelValues(r.Context(), name, nil, matchers...)
+			some, _, err := q.LabelValues(r.Context(), name, &storage.LabelHints{Limit: min(limit, math.MaxInt-1) + 1}, matchers...) // One more shows a cut.
 			if err != nil {
 				return false, err
 			}

@@ -1,6 +1,7 @@
 package prom
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"math"
@@ -76,7 +77,7 @@ func WriteQueryError(w http.ResponseWriter, _ *http.Request, err error) {
 	} else if !listed {
 		failure.status, failure.kind = http.StatusServiceUnavailable, "unavailable"
 	}
-	if failure.kind == "unavailable" {
+	if failure.status == http.StatusServiceUnavailable || failure.status == http.StatusTooManyRequests {
 		intake.PrepareFailure(w.Header(), f)
 	} else if f.Code == apierr.Unauthorized {
 		w.Header().Set("WWW-Authenticate", "Bearer")
@@ -94,13 +95,14 @@ func WriteQueryError(w http.ResponseWriter, _ *http.Request, err error) {
 
 // encoder writes JSON in memory that is charged to its query.
 type encoder struct {
-	data   []byte
-	reader *query.SampleReader
-	err    error
+	data []byte
+	*snapshot
+	err error
 }
 
-// reserve reports whether there is room for so many more bytes.
+// reserve reports whether there is room for so many more bytes. It is also where the encoder takes turns.
 func (e *encoder) reserve(bytes int) bool {
+	e.err = cmp.Or(e.err, e.spend(bytes/bytesPerWork))
 	if size := len(e.data) + bytes; size > cap(e.data) && e.err == nil {
 		size += len(e.data) / 2
 		e.err = e.reader.Charge(int64(size) - e.reader.AnswerBytes)

@@ -21,11 +21,18 @@ import (
 
 // CheckRule refuses an expression that no alert rule can have.
 func CheckRule(text string) error {
-	expr, err := Parse(text)
-	if err == nil && expr.Type() != parser.ValueTypeVector && expr.Type() != parser.ValueTypeScalar {
-		return apierr.New(apierr.BadQuery, "a rule needs an instant vector or a scalar, and this is a %s", parser.DocumentedType(expr.Type()))
+	kind, err := typeOf(text)
+	if err != nil {
+		return err
 	}
-	return err
+	return checkRuleType(kind)
+}
+
+func checkRuleType(kind parser.ValueType) error {
+	if kind != parser.ValueTypeVector && kind != parser.ValueTypeScalar {
+		return apierr.New(apierr.BadQuery, "a rule needs an instant vector or a scalar, and this is a %s", parser.DocumentedType(kind))
+	}
+	return nil
 }
 
 // MetricsOf returns the metrics that an expression selects by name.
@@ -47,13 +54,13 @@ var quotedText = regexp.MustCompile(`"(\\.|[^"\\])*"`)
 
 // AnswerRule is an alert.PromQL.
 func (e *Engine) AnswerRule(ctx context.Context, tenant query.Tenant, text string, at time.Time, how query.SampleRequest) (*query.Answer, error) {
-	if err := CheckRule(text); err != nil {
-		return nil, err
-	}
 	result, err := e.Instant(ctx, tenant, Request{SampleRequest: how, Expr: text, Time: at})
 	if errors.Is(err, ErrExecution) {
 		return nil, apierr.New(apierr.BadQuery, "%s", quotedText.ReplaceAllString(apierr.From(err).Message, `"…"`))
 	} else if err != nil {
+		return nil, err
+	}
+	if err := checkRuleType(result.Value.Type()); err != nil {
 		return nil, err
 	}
 	answer := result.Reading.Answer

@@ -10,11 +10,10 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/lanternwatch/shardlog/internal/query"
-	"github.com/lanternwatch/shardlog/internal/query/series"
 	"github.com/lanternwatch/shardlog/internal/quota"
 )
 
-// A panel asks for the same steps again and again, and a few new ones. Each step of a range query depends only on the samples
+// A panel asks for the same steps again and again, and a few new ones. Each step of most range queries depends only on the samples
 // near it. So the steps of the last answer are used again up to the first one whose blocks have changed in any way, and the
 // answer is still exactly that of its own snapshot (journal/promql-steps.md).
 
@@ -22,7 +21,6 @@ type stepsKey struct {
 	tenant         query.TenantID
 	dataset, expr  string
 	step, lookback time.Duration
-	dropsNamesLate bool
 	// phase is what the steps' times have over a multiple of the step.
 	phase int64
 	// limits are here so that a query which they now refuse is evaluated.
@@ -34,38 +32,15 @@ type keptSteps struct {
 	outcome
 	last  int64
 	basis *query.Basis
-	// notesVary says that its warnings or infos were not those of the answer before.
+	// notesVary says that its warnings or infos were not those of the answer before, or that its series have labels which are dropped along with a name.
 	notesVary bool
-}
-
-// selectorsOf returns none unless each step of the expression is a function of its own time, and of what those select near it.
-func selectorsOf(expr parser.Expr) (selectors []series.Selector) {
-	isPlain := true
-	parser.Inspect(expr, func(node parser.Node, _ []parser.Node) error {
-		switch n := node.(type) {
-		case *parser.VectorSelector:
-			isPlain = isPlain && n.Timestamp == nil && n.StartOrEnd == 0 && n.OriginalOffsetExpr == nil
-			selectors = append(selectors, selectorOf(n.LabelMatchers, 0, 0))
-		case *parser.MatrixSelector:
-			isPlain = isPlain && n.RangeExpr == nil
-		case *parser.SubqueryExpr:
-			isPlain = isPlain && n.Timestamp == nil && n.StartOrEnd == 0 && n.OriginalOffsetExpr == nil && n.RangeExpr == nil && n.StepExpr == nil
-		case *parser.Call:
-			isPlain = isPlain && !slices.Contains([]string{"start", "end", "range", "step", "info"}, n.Func.Name)
-		}
-		return nil
-	})
-	if !isPlain {
-		return nil
-	}
-	return selectors
 }
 
 // runSteps is run for a range query.
 func (e *Engine) runSteps(s *snapshot, tenant query.Tenant, req Request, use func(outcome) error) error {
 	expr, err := language.ParseExpr(req.Expr)
 	// The engine takes a range of one step for an instant, so none is kept, and none is evaluated as a part.
-	if err != nil || req.NoCache || req.Step%time.Millisecond != 0 || req.End.Sub(req.Time) < req.Step {
+	if err != nil || req.NoCache || req.DropsNamesLate || req.Step%time.Millisecond != 0 || req.End.Sub(req.Time) < req.Step {
 		return e.run(s, req, use)
 	}
 	selectors := selectorsOf(expr)
@@ -76,7 +51,7 @@ func (e *Engine) runSteps(s *snapshot, tenant query.Tenant, req Request, use fun
 	last := first + (req.End.UnixMilli()-first)/step*step
 	least, greatest := promql.FindMinMaxTime(&parser.EvalStmt{Expr: expr, Start: req.Time, End: time.UnixMilli(last), Interval: req.Step, LookbackDelta: req.Lookback})
 	next := &keptSteps{last: last, basis: s.reader.Basis(selectors, least, greatest)}
-	key := stepsKey{tenant.ID, req.Dataset, req.Expr, req.Step, req.Lookback, req.DropsNamesLate, first % step,
+	key := stepsKey{tenant.ID, req.Dataset, req.Expr, req.Step, req.Lookback, first % step,
 		[3]int64{tenant.Limits.Get(quota.QuerySeries), tenant.Limits.Get(quota.QuerySamples), tenant.Limits.Get(quota.QueryMemoryBytes)}}
 
 	cache, from := e.steps.current(), first
@@ -102,7 +77,7 @@ func (e *Engine) runSteps(s *snapshot, tenant query.Tenant, req Request, use fun
 	rest.Time = time.UnixMilli(from)
 	err = e.run(s, rest, keep)
 	// Nothing says which steps a warning is about.
-	next.notesVary = old != nil && !(slices.Equal(next.warnings, old.warnings) && slices.Equal(next.infos, old.infos))
+	next.notesVary = s.hasMetadata || old != nil && !(slices.Equal(next.warnings, old.warnings) && slices.Equal(next.infos, old.infos))
 	if err == nil && from > first && next.notesVary {
 		from = first
 		err = e.run(s, req, keep)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
@@ -13,35 +14,8 @@ import (
 	"github.com/prometheus/prometheus/util/annotations"
 
 	"github.com/lanternwatch/shardlog/internal/block"
-	"github.com/lanternwatch/shardlog/internal/query"
-	"github.com/lanternwatch/shardlog/internal/query/memo"
 	"github.com/lanternwatch/shardlog/internal/query/series"
 )
-
-const (
-	// bytesPerPoint is what the engine takes for one value of one series, and bytesPerSeries about the rest of what it keeps of a series.
-	bytesPerPoint, bytesPerSeries = 16, 256
-	// samplesPerTurn are about a millisecond's work.
-	samplesPerTurn = 1 << 15
-)
-
-// snapshot is a storage.Queryable whose selectors all read one snapshot. It is for one query.
-type snapshot struct {
-	ctx    context.Context
-	reader *query.SampleReader
-	// failure is the store's first error. The engine would make it part of a text.
-	failure  error
-	cost     cost
-	lookback int64
-	// known may be nil. recalled counts the series that were found in it.
-	known    *memo.Map[knownKey, *knownSeries]
-	tenant   query.TenantID
-	dataset  string
-	recalled int64
-	// unyielded counts the samples since the last turn, and decodedBytes is what has been charged for the longest series.
-	unyielded    int64
-	decodedBytes int64
-}
 
 type querier struct {
 	*snapshot
@@ -49,13 +23,8 @@ type querier struct {
 }
 
 func (s *snapshot) Querier(least, greatest int64) (storage.Querier, error) {
+	s.hasSelected = true // The engine reads all selectors before it next pauses.
 	return &querier{s, least, greatest}, nil
-}
-
-// fail notes an error, which may be nil, and returns the first so far.
-func (s *snapshot) fail(err error) error {
-	s.failure = cmp.Or(s.failure, err)
-	return s.failure
 }
 
 func (q *querier) Close() error { return nil }
@@ -75,12 +44,12 @@ func selectorOf(matchers []*labels.Matcher, least, greatest int64) series.Select
 	return s
 }
 
-// selectorOf gives patterns up once the query has ended, since a long one can take minutes over one block's values.
+// selectorOf takes turns at patterns, since a long one can take minutes over one block's values.
 func (s *snapshot) selectorOf(matchers []*labels.Matcher, least, greatest int64) series.Selector {
 	selector := selectorOf(matchers, least, greatest)
 	for i, m := range matchers {
 		if m.Type == labels.MatchRegexp || m.Type == labels.MatchNotRegexp {
-			selector.Matchers[i].Matches = func(value string) bool { return s.fail(context.Cause(s.ctx)) == nil && m.Matches(value) }
+			selector.Matchers[i].Matches = s.matcherOf(m)
 		}
 	}
 	return selector
@@ -105,6 +74,9 @@ func (q *querier) Select(_ context.Context, _ bool, hints *storage.SelectHints, 
 	if err := q.fail(set.find(selector, matchers, hints.Func != "series")); err != nil {
 		return storage.ErrSeriesSet(err)
 	}
+	if q.info != nil {
+		q.info.meetInfo(set.all)
+	}
 	return set
 }
 
@@ -114,14 +86,25 @@ func (s *seriesSet) find(selector series.Selector, matchers []*labels.Matcher, w
 	var builder labels.ScratchBuilder
 	var order seriesOrder
 	var unknown []labels.Labels
-	s.selection, err = s.reader.Select(s.ctx, selector, withSamples, &known.index, func(found []series.Label) int {
+	s.selection, err = s.reader.Select(s.ctx, selector, withSamples, &known.index, func(found []series.Label) error {
+		const bytesPerLabel = 2 // for the lengths
+		size := 0
+		for _, l := range found {
+			if err := checkValue(l.Name, l.Value); err != nil {
+				return err
+			}
+			size += bytesPerLabel + len(l.Name) + len(l.Value)
+		}
+		if err := cmp.Or(s.take(bytesOfSeries(size, s.steps)), s.spend(size/bytesPerWork)); err != nil {
+			return err
+		}
 		builder.Reset()
 		for _, l := range found {
 			builder.Add(l.Name, l.Value)
 		}
 		unknown = append(unknown, builder.Labels())
 		order.add(found)
-		return s.bytesOf(unknown[len(unknown)-1])
+		return nil
 	})
 	if err != nil {
 		return err
@@ -134,13 +117,14 @@ func (s *seriesSet) find(selector series.Selector, matchers []*labels.Matcher, w
 		slices.SortFunc(others, func(a, b oneSeries) int { return labels.Compare(a.labels, b.labels) })
 	}
 	s.all = known.merge(s, others)
-	recalledBytes := 0
+	recalledBytes := int64(0)
 	for _, one := range s.all {
 		if one.number < len(known.labels) {
-			recalledBytes += s.bytesOf(one.labels)
+			recalledBytes += bytesOfSeries(int(one.labels.ByteSize()), s.steps)
 		}
+		s.hasMetadata = s.hasMetadata || s.steps > 1 && (one.labels.Has(model.MetricTypeLabel) || one.labels.Has(model.MetricUnitLabel))
 	}
-	if err := s.reader.Charge(int64(recalledBytes)); err != nil {
+	if err := s.take(recalledBytes); err != nil {
 		return err
 	}
 	s.recalled += int64(len(s.all) - len(unknown))
@@ -151,14 +135,8 @@ func (s *seriesSet) find(selector series.Selector, matchers []*labels.Matcher, w
 	return nil
 }
 
-// bytesOf is the memory that the engine takes for a series.
-func (s *seriesSet) bytesOf(l labels.Labels) int {
-	labelCopies := 2 + int(s.cost.labelGrowth/freeLabelGrowth)
-	return bytesPerSeries + labelCopies*int(l.ByteSize()) + int(s.cost.labelBytes) + int(s.steps)*bytesPerPoint
-}
-
-func (q *querier) LabelValues(_ context.Context, name string, _ *storage.LabelHints, matchers ...*labels.Matcher) ([]string, annotations.Annotations, error) {
-	values, err := q.reader.Labels(q.ctx, q.selectorOf(matchers, q.least, q.greatest), name)
+func (q *querier) LabelValues(_ context.Context, name string, hints *storage.LabelHints, matchers ...*labels.Matcher) ([]string, annotations.Annotations, error) {
+	values, err := q.reader.Labels(q.ctx, q.selectorOf(matchers, q.least, q.greatest), name, hints.Limit)
 	return values, nil, q.fail(err)
 }
 
@@ -173,6 +151,8 @@ type seriesSet struct {
 	passed    int
 	// The engine evaluates each series at so many steps, and a sample is in the windows of overlap of those.
 	steps, overlap int64
+	// isKept says that the engine keeps all the samples, and isSmoothed that it goes through them all at each step.
+	isKept, isSmoothed bool
 }
 
 func (s *seriesSet) Next() bool {
@@ -192,38 +172,65 @@ type oneSeries struct {
 
 func (s *oneSeries) Labels() labels.Labels { return s.labels }
 
-// Iterator decodes the series into the memory of the one before. It is also where the engine takes turns at the processor.
+// Iterator decodes the series into the memory of the one before.
 func (s *oneSeries) Iterator(reuse chunkenc.Iterator) chunkenc.Iterator {
-	const turnCostOfSeries = 16
+	if smoothed, isSmoothed := reuse.(smoothedIterator); isSmoothed {
+		reuse = smoothed.iterator
+	}
 	it, isOurs := reuse.(*iterator)
 	if !isOurs {
 		it = new(iterator)
 	}
-	q := s.set.snapshot
-	it.at, it.err = -1, s.set.selection.Decode(s.number, &it.Samples)
-	if bytes := int64(bytesPerPoint * cap(it.Times)); bytes > q.decodedBytes && it.err == nil {
-		q.decodedBytes, it.err = bytes, q.reader.Charge(bytes-q.decodedBytes)
-	}
-	work := int64(it.Len()) * s.set.overlap
-	if work > maxSeriesWork {
-		it.err = errSeriesWork
-	}
-	q.unyielded += work + turnCostOfSeries + s.set.steps
-	if q.unyielded >= samplesPerTurn && it.err == nil {
-		q.unyielded, it.err = 0, q.reader.Yield(q.ctx)
-	}
+	it.at, it.err = -1, s.decode(it)
 	if it.err != nil {
 		it.Truncate(0)
-		it.err = q.fail(it.err)
+		it.err = s.set.fail(it.err)
+	}
+	if s.set.isSmoothed {
+		return smoothedIterator{it, s.set.snapshot}
 	}
 	return it
+}
+
+func (s *oneSeries) decode(into *iterator) error {
+	given, room := s.set.selection.Count(s.number)
+	bytes := max(int64(room)*bytesPerPoint-into.paid, 0)
+	into.paid += bytes
+	if s.set.isKept {
+		bytes += int64(given) * bytesPerPoint
+	}
+	if err := cmp.Or(s.set.take(bytes), s.set.spend(room+int(s.set.steps))); err != nil {
+		return err
+	}
+	if err := s.set.selection.Decode(s.number, &into.Samples); err != nil {
+		return err
+	}
+	if int64(into.Len())*s.set.overlap > maxSeriesWork {
+		return errSeriesWork
+	}
+	return nil
 }
 
 type iterator struct {
 	block.Samples
 	at  int
 	err error
+	// paid is the memory that has been charged for it.
+	paid int64
 }
+
+// smoothedIterator takes turns, since the engine calls one of these two at each step, and nothing else that could.
+type smoothedIterator struct {
+	*iterator
+	s *snapshot
+}
+
+func (it smoothedIterator) At() (int64, float64) {
+	must(it.s.spend(it.Len()))
+	return it.iterator.At()
+}
+
+func (it smoothedIterator) Err() error { return cmp.Or(it.err, it.s.spend(it.Len())) }
 
 func (it *iterator) Next() chunkenc.ValueType {
 	it.at++

@@ -29,9 +29,17 @@ func (r *Reader) Series(ctx context.Context) (*block.SeriesTable, error) {
 	return t, err
 }
 
+// SeriesToDecode is the memory that Series would take, which is none if it is cached.
+func (r *Reader) SeriesToDecode() int64 {
+	if _, cached := r.get(key{kind: kindSeries}).(*block.SeriesTable); cached {
+		return 0
+	}
+	return r.head.header.SeriesBytes(r.head.whole)
+}
+
 // ListLabels is block.Header's. It alone does not fetch the whole block, and its small result is kept for long. It may wait for I/O.
-// With a nil Getter it returns ErrNotCached instead.
-func (b *Block) ListLabels(ctx context.Context, from Getter, label string) ([]string, error) {
+// With a nil Getter it returns ErrNotCached instead. It calls reserve before it decodes anything, and returns its error as it is.
+func (b *Block) ListLabels(ctx context.Context, from Getter, label string, reserve func(bytes int64) error) ([]string, error) {
 	hash := xxh3.HashString128(label).Bytes()
 	k := key{kind: kindLabels}
 	copy(k.tag.Digest[:], hash[:])
@@ -40,8 +48,22 @@ func (b *Block) ListLabels(ctx context.Context, from Getter, label string) ([]st
 	} else if from == nil {
 		return nil, ErrNotCached
 	}
+	header, whole, err := b.headerOfLabels(ctx, from)
+	if err == nil {
+		err = reserve(header.ListBytes(label))
+	}
+	if err != nil {
+		return nil, err
+	}
 	v, err := b.load(ctx, k, hot, timeoutOf(from, int64(b.upload.Bytes)), func() (any, int, error) {
-		list, err := b.fetchLabels(ctx, from, label)
+		get := cutFrom(whole, 0)
+		if whole == nil {
+			get = func(offset, length int64) ([]byte, error) { return b.fetch(ctx, from, offset, length) }
+		}
+		list, err := header.ListLabels(label, get)
+		if err != nil && whole != nil {
+			b.forget(key{kind: kindHead})
+		}
 		bytes := 16 * cap(list)
 		for _, text := range list {
 			bytes += len(text)
@@ -52,25 +74,17 @@ func (b *Block) ListLabels(ctx context.Context, from Getter, label string) ([]st
 	return list, err
 }
 
-func (b *Block) fetchLabels(ctx context.Context, from Getter, label string) ([]string, error) {
+// headerOfLabels also returns the block's bytes, if those are cached.
+func (b *Block) headerOfLabels(ctx context.Context, from Getter) (header *block.Header, whole []byte, err error) {
 	if h, cached := b.get(key{kind: kindHead}).(*head); cached {
-		list, err := h.header.ListLabels(label, cutFrom(h.whole, 0))
-		if err != nil {
-			b.forget(key{kind: kindHead})
-		}
-		return list, err
+		return h.header, h.whole, nil
 	}
-	get := func(offset, length int64) ([]byte, error) { return b.fetch(ctx, from, offset, length) }
-	data, err := get(0, int64(b.upload.HeaderBytes))
-	if err != nil {
-		return nil, err
+	data, err := b.fetch(ctx, from, 0, int64(b.upload.HeaderBytes))
+	if err == nil {
+		header, err = block.ReadHeader(data)
 	}
-	header, err := block.ReadHeader(data)
-	if err != nil {
-		return nil, err
+	if err == nil && (header.Bytes != int64(b.upload.Bytes) || header.Series != int(b.upload.Series)) {
+		err = fmt.Errorf("%w: its series are not those in the log", block.ErrDamaged)
 	}
-	if header.Bytes != int64(b.upload.Bytes) || header.Series != int(b.upload.Series) {
-		return nil, fmt.Errorf("%w: its series are not those in the log", block.ErrDamaged)
-	}
-	return header.ListLabels(label, get)
+	return header, nil, err
 }

@@ -145,6 +145,7 @@ func (s *Scanner) findRepeatsIn(ctx context.Context, job *Job, all []Part, cell 
 		}
 		v.Least, v.Greatest = max(v.Least, cell.Least), min(v.Greatest, cell.Greatest)
 		blocks[b.Index] = v
+		b.endReserve()
 		return memory.Grow(int64(v.Size()+series.RepeatBytes*len(v.IDs)) + int64(b.Block.Bytes))
 	})
 	if err != nil {

@@ -8,7 +8,9 @@ import (
 	"sync"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
+	"github.com/lanternwatch/shardlog/internal/admit/budget"
 	"github.com/lanternwatch/shardlog/internal/admit/guard"
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/query/blockcache"
@@ -41,6 +43,9 @@ func SampleParts(snapshots []Snapshot, window sql.Range, keys []block.KeyRange) 
 	return parts
 }
 
+// usualLabelBytes is what a full block of ordinary series decodes to. Even a query with a low limit may read that without a charge.
+const usualLabelBytes = 4 << 20
+
 // SampleBlock is a part of a block of samples, whose bytes are at hand.
 type SampleBlock struct {
 	Part
@@ -48,6 +53,17 @@ type SampleBlock struct {
 	Index  int
 	reader *blockcache.Reader
 	hidden []uint64
+	// reserved is what memory has been charged for its decoded labels, until the visit ends.
+	memory   *budget.Account
+	reserved int64
+}
+
+// endReserve may be called early by a visitor that keeps the block, and charges for that.
+func (b *SampleBlock) endReserve() {
+	if b.reserved > 0 {
+		b.memory.Adjust(-b.reserved)
+		b.reserved = 0
+	}
 }
 
 // IsCut reports whether the block has times outside the part.
@@ -69,6 +85,13 @@ func (s *Scanner) EachSampleBlock(ctx context.Context, job *Job, parts []Part, v
 	var b SampleBlock
 	r.visit = func(ctx context.Context, _ *worker, t *task) error {
 		b = SampleBlock{Part: t.Part, Index: t.index, reader: &t.reader, hidden: t.hidden.set(t.Block)}
+		defer b.endReserve()
+		if bytes := t.reader.SeriesToDecode() - max(job.Memory.Limit()/freeTextShare, usualLabelBytes); bytes > 0 {
+			b.memory, b.reserved = job.Memory, bytes
+			if err := job.Memory.Grow(bytes); err != nil {
+				return err
+			}
+		}
 		err := visit(ctx, &b)
 		if errors.Is(err, block.ErrDamaged) {
 			return unreadable{err}
@@ -85,10 +108,28 @@ func (s *Scanner) ListLabels(ctx context.Context, job *Job, parts []Part, label 
 	fetches, ctx := errgroup.WithContext(ctx)
 	fetches.SetLimit(maxFetchers)
 	var visiting sync.Mutex
+	// Fetchers wait for each other, so that a listing fails only if one block needs more than it may have.
+	windowBytes := job.Memory.Limit()/4 + 1
+	window := semaphore.NewWeighted(windowBytes)
 	list := func(p Part, from blockcache.Getter) error {
 		entry := s.cache.Group(blockcache.Scope{Dataset: job.Dataset, Shard: p.Snapshot.Shard}).Block(p.Block, p.Snapshot.Position)
-		found, err := entry.ListLabels(ctx, from, label)
-		if err != nil {
+		var share, charged int64
+		var refusal error
+		defer func() {
+			job.Memory.Adjust(-charged)
+			window.Release(share)
+		}()
+		found, err := entry.ListLabels(ctx, from, label, func(bytes int64) error {
+			refusal = window.Acquire(ctx, min(bytes, windowBytes))
+			if refusal == nil {
+				share, charged = min(bytes, windowBytes), bytes
+				refusal = job.Memory.Grow(charged)
+			}
+			return refusal
+		})
+		if refusal != nil {
+			return refusal
+		} else if err != nil {
 			return &BlockError{p.Snapshot.Shard, Failure{p.Block.ID, err}}
 		}
 		visiting.Lock()

@@ -24,7 +24,7 @@ type Selection struct {
 	Repeats int
 
 	matching
-	onSeries func(labels []Label)
+	onSeries func(labels []Label) error
 	index    block.SeriesIndex
 	samples  int64
 	// foundKnown has a bit for each known series that has been found, and recalled counts those.
@@ -45,7 +45,9 @@ type Selection struct {
 	cursors []labelCursor
 	labels  []Label
 	scratch block.Samples
-	pieces  []piece
+	// pieces are those of the series whose number is loaded.
+	pieces []piece
+	loaded int
 }
 
 type place struct{ series, page, offset uint32 }
@@ -54,6 +56,7 @@ type place struct{ series, page, offset uint32 }
 type piece struct {
 	block.Chunk
 	first, least, greatest int64
+	visible                int
 }
 
 type labelCursor struct {
@@ -62,8 +65,8 @@ type labelCursor struct {
 }
 
 // NewSelection returns one that gives each new series to onSeries, with its labels in the order of their names.
-// Series are numbered in the order of those calls.
-func NewSelection(matchers []Matcher, onSeries func(labels []Label)) *Selection {
+// Series are numbered in the order of those calls. After an error the selection is of no more use.
+func NewSelection(matchers []Matcher, onSeries func(labels []Label) error) *Selection {
 	return &Selection{matching: newMatching(matchers), onSeries: onSeries}
 }
 
@@ -132,13 +135,15 @@ func (s *Selection) Add(v *block.VisibleSeries, isCut bool) error {
 			}
 			if !s.WithoutSamples {
 				s.samples += int64(count)
-				s.keep(number, &chunk, v, count < chunk.Count)
+				s.keep(number, &chunk, v, count)
 			}
 		}
 	}
 	const seriesAtOnce = 256 // Few of a block's labels are used by so many neighbours.
 	for some := range slices.Chunk(s.added, seriesAtOnce) {
-		s.announce(v.SeriesTable, some)
+		if err := s.announce(v.SeriesTable, some); err != nil {
+			return err
+		}
 	}
 	return nil
 }
@@ -170,8 +175,8 @@ func (s *Selection) visibleChunk(v *block.VisibleSeries, i int, isCut bool) (chu
 	return chunk, count, err
 }
 
-func (s *Selection) keep(series uint32, chunk *block.Chunk, v *block.VisibleSeries, isCut bool) {
-	const firstPage, largestPage, headBytes = 4 << 10, 1 << 20, 6 * binary.MaxVarintLen64
+func (s *Selection) keep(series uint32, chunk *block.Chunk, v *block.VisibleSeries, visible int) {
+	const firstPage, largestPage, headBytes = 4 << 10, 1 << 20, 7 * binary.MaxVarintLen64
 	last := len(s.pages) - 1
 	if size := headBytes + len(chunk.Times) + len(chunk.Values); last < 0 || cap(s.pages[last])-len(s.pages[last]) < size {
 		size = max(size, min(max(s.pageBytes, firstPage), largestPage))
@@ -179,8 +184,8 @@ func (s *Selection) keep(series uint32, chunk *block.Chunk, v *block.VisibleSeri
 	}
 	s.places = append(s.places, place{series, uint32(last), uint32(len(s.pages[last]))})
 	page := binary.LittleEndian.AppendUint64(s.pages[last], uint64(chunk.Base))
-	if isCut {
-		page = binary.AppendUvarint(page, uint64(chunk.Count)<<1|1)
+	if visible < chunk.Count {
+		page = binary.AppendUvarint(binary.AppendUvarint(page, uint64(chunk.Count)<<1|1), uint64(visible))
 		page = binary.AppendUvarint(binary.AppendUvarint(page, uint64(v.Least)), uint64(v.Greatest))
 	} else {
 		page = binary.AppendUvarint(page, uint64(chunk.Count)<<1)
@@ -199,9 +204,9 @@ func (s *Selection) pieceAt(at place, p *piece) {
 		return int64(v)
 	}
 	count := next()
-	p.Count, p.least, p.greatest = int(count>>1), 0, block.MaxMillis
+	p.Count, p.visible, p.least, p.greatest = int(count>>1), int(count>>1), 0, block.MaxMillis
 	if count&1 != 0 {
-		p.least, p.greatest = next(), next()
+		p.visible, p.least, p.greatest = int(next()), next(), next()
 	}
 	times, values := next(), next()
 	p.Times, p.Values = data[:times], data[times:][:values]
@@ -209,7 +214,7 @@ func (s *Selection) pieceAt(at place, p *piece) {
 }
 
 // announce calls onSeries for some ascending series of a table.
-func (s *Selection) announce(t *block.SeriesTable, some []uint32) {
+func (s *Selection) announce(t *block.SeriesTable, some []uint32) error {
 	s.cursors = s.cursors[:0]
 	for i := range t.Labels {
 		if runs := block.RunsFrom(t.Labels[i].Runs, some[0]); len(runs) > 0 && runs[0].From <= some[len(some)-1] {
@@ -225,10 +230,13 @@ func (s *Selection) announce(t *block.SeriesTable, some []uint32) {
 				s.labels = append(s.labels, Label{c.Name, c.Values.At(int(c.rest[0].Code))})
 			}
 		}
-		s.onSeries(s.labels)
+		if err := s.onSeries(s.labels); err != nil {
+			return err
+		}
 	}
 	clear(s.cursors)
 	clear(s.labels[:cap(s.labels)])
+	return nil
 }
 
 func (s *Selection) sortPlaces() {
@@ -246,8 +254,21 @@ func (s *Selection) sortPlaces() {
 	s.ends, s.places = ends, sorted
 }
 
-// Decode sets into to a series' samples, one for each time, in order. No block may be added afterwards.
-func (s *Selection) Decode(series int, into *block.Samples) error {
+// Count bounds the samples that Decode gives, and those that it takes room for. No block may be added afterwards.
+func (s *Selection) Count(series int) (given, room int) {
+	s.loadPieces(series)
+	cut := 0
+	for i := range s.pieces {
+		given, cut = given+s.pieces[i].visible, max(cut, s.pieces[i].Count-s.pieces[i].visible)
+	}
+	return given, given + cut
+}
+
+func (s *Selection) loadPieces(series int) {
+	if s.ends != nil && s.loaded == series {
+		return
+	}
+	s.loaded = series
 	if s.ends == nil {
 		s.sortPlaces()
 	}
@@ -259,6 +280,11 @@ func (s *Selection) Decode(series int, into *block.Samples) error {
 	for i, at := range places {
 		s.pieceAt(at, &s.pieces[i])
 	}
+}
+
+// Decode sets into to a series' samples, one for each time, in order. No block may be added afterwards.
+func (s *Selection) Decode(series int, into *block.Samples) error {
+	s.loadPieces(series)
 	for i := 1; i < len(s.pieces); i++ { // Blocks mostly come in the order of their times.
 		if s.pieces[i].first < s.pieces[i-1].first {
 			slices.SortFunc(s.pieces, func(a, b piece) int { return cmp.Compare(a.first, b.first) })

@@ -107,12 +107,13 @@ func TestASelectionHasEachVisibleSampleOfItsSeriesOnce(t *testing.T) {
 			})
 		})
 		var series [][3]string
-		selection := NewSelection(matchers, func(labels []Label) {
+		selection := NewSelection(matchers, func(labels []Label) error {
 			var values [3]string
 			for _, l := range labels {
 				values[slices.Index(labelNames, l.Name)] = l.Value
 			}
 			series = append(series, values)
+			return nil
 		})
 		for _, b := range blocks {
 			if err := selection.Add(&b.VisibleSeries, true); err != nil {
@@ -147,7 +148,8 @@ func TestASelectionOfTheLatestSamplesHasJustThose(t *testing.T) {
 		for i := range blocks {
 			blocks[i].Least += r.Int64N(2) * r.Int64N(60)
 		}
-		all, latest := NewSelection(nil, func([]Label) {}), NewSelection(nil, func([]Label) {})
+		ignore := func([]Label) error { return nil }
+		all, latest := NewSelection(nil, ignore), NewSelection(nil, ignore)
 		for i, b := range blocks {
 			if err := all.Add(&b.VisibleSeries, true); err != nil {
 				t.Fatal(err)
