@@ -39,11 +39,11 @@ var language = parser.NewParser(parser.Options{
 // parsing lets one expression with large patterns be parsed at a time outside a query, where no account bounds its memory.
 var parsing sync.Mutex
 
-// typeOf reads an expression as queries do. Its error is an apierr.BadQuery.
-func typeOf(expr string) (parser.ValueType, error) {
+// Parse reads an expression as queries do. Its error is an apierr.BadQuery.
+func Parse(expr string) (parser.Expr, error) {
 	var p patterns
 	if err := p.addText(expr); err != nil {
-		return "", err
+		return nil, err
 	}
 	if p.allSteps > functions.MaxPatternSteps {
 		parsing.Lock()
@@ -51,9 +51,9 @@ func typeOf(expr string) (parser.ValueType, error) {
 	}
 	parsed, err := language.ParseExpr(expr)
 	if err != nil {
-		return "", apierr.New(apierr.BadQuery, "%w", err)
+		return nil, apierr.New(apierr.BadQuery, "%w", err)
 	}
-	return parsed.Type(), p.addCalls(parsed)
+	return parsed, p.addCalls(parsed)
 }
 
 // Store is what a query node does.

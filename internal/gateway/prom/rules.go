@@ -21,11 +21,11 @@ import (
 
 // CheckRule refuses an expression that no alert rule can have.
 func CheckRule(text string) error {
-	kind, err := typeOf(text)
+	expr, err := Parse(text)
 	if err != nil {
 		return err
 	}
-	return checkRuleType(kind)
+	return checkRuleType(expr.Type())
 }
 
 func checkRuleType(kind parser.ValueType) error {
