@@ -209,6 +209,16 @@ func newDoorRig(t *testing.T, serve func(Call)) *doorRig {
 		t.Fatal(err)
 	}
 	r.listener = listener.(headerListener).Listener.(*datingListener)
+	idle, track := make(chan struct{}, 1), r.server.ConnState
+	r.server.ConnState = func(conn net.Conn, state http.ConnState) {
+		track(conn, state)
+		if state == http.StateIdle {
+			select {
+			case idle <- struct{}{}:
+			default:
+			}
+		}
+	}
 	go r.server.Serve(listener)
 	t.Cleanup(func() { r.server.Close() })
 	for first := (*http.Response)(nil); first == nil || first.Close; first = r.reply() { // A real stall closes it.
@@ -220,6 +230,7 @@ func newDoorRig(t *testing.T, serve func(Call)) *doorRig {
 		r.send("/served")
 	}
 	t.Cleanup(func() { r.conn.Close() })
+	<-idle // net/http goes on reading for a moment after its reply. A request that it begins to read so passes the door.
 	return r
 }
 
@@ -254,7 +265,11 @@ func TestTheDoorDatesARequestFromBeforeAStallAndKeepsItsConnection(t *testing.T)
 	})
 	for _, isOld := range []bool{true, false} {
 		r.send("/taken")
-		if reply, age := r.reply(), <-ages; reply.Close || (age >= stall) != isOld {
+		reply := r.reply()
+		if reply.StatusCode != http.StatusAccepted {
+			t.Fatalf("the door did not take the request: %s", reply.Status)
+		}
+		if age := <-ages; reply.Close || (age >= stall) != isOld {
 			t.Fatalf("the request was %v old, and its reply has %v", age, reply.Header)
 		}
 	}

@@ -151,7 +151,10 @@ func (l *datingListener) Close() error {
 func isEmpty(socket syscall.Conn) (empty bool) {
 	if raw, err := socket.SyscallConn(); err == nil {
 		_ = raw.Control(func(fd uintptr) { // a closed one does not count as empty
-			ready, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0)
+			ready, err := 0, error(unix.EINTR)
+			for err == unix.EINTR {
+				ready, err = unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0)
+			}
 			empty = ready == 0 && err == nil
 		})
 	}
@@ -216,7 +219,7 @@ func (c *datedConn) setQuiet(quiet bool) {
 func (c *datedConn) renewIfQuiet(current *stretch) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.since != current && c.quiet && c.waiting && isEmpty(c.tcp) {
+	if c.since != current && current.ended.Load() == nil && c.quiet && c.waiting && isEmpty(c.tcp) {
 		c.since = current
 	}
 	return c.since == current
