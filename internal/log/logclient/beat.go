@@ -15,9 +15,12 @@ import (
 const (
 	// Silence is counted in beats and not by the clock, so that a client that
 	// was itself paused does not blame the node.
-	beatInterval     = 250 * time.Millisecond
-	pingAfterBeats   = 2
+	beatInterval   = 250 * time.Millisecond
+	pingAfterBeats = 2
+	// From silentAfterBeats on, the client looks for a better way: see silence.go.
 	silentAfterBeats = 6
+	// goneAfterBeats bounds what piles up for a node that nothing replaces.
+	goneAfterBeats = 40
 	// A node that owes nothing but subscriptions is pinged after so many rests.
 	// The control log's gets less, because a revoked token must soon be known.
 	pingAfterRests        = 5
@@ -26,21 +29,27 @@ const (
 	notListening = -1 << 30
 )
 
-var errSilent = errors.New("it has gone silent")
+// These are the reasons to hang up.
+var (
+	errSilent   = errors.New("it has gone silent")
+	errReplaced = errors.New("it is silent, and another node orders its logs")
+	errNewRoute = errors.New("it answers only on a new connection")
+)
 
 // watch is the silence of one connection.
 type watch struct {
 	// quiet counts the beats for which a reply has been due.
 	quiet atomic.Int32
 	// idle counts those for which only subscriptions have waited. c.mu guards it.
-	idle   int
-	silent chan struct{}
+	idle int
+	// ended takes the one reason to hang up.
+	ended chan error
 }
 
 func (w *watch) await(ctx context.Context) error {
 	select {
-	case <-w.silent:
-		return errSilent
+	case why := <-w.ended:
+		return why
 	case <-ctx.Done():
 		return ctx.Err()
 	}
@@ -74,7 +83,7 @@ func (c *Client) keepTime() {
 	}
 }
 
-// listen pings a node that is being waited on, and hangs up if it stays silent.
+// listen pings a node that is being waited on, and asks about it if it stays silent.
 func (c *Client) listen(n *node, restBeats int) {
 	w, quiet := n.watch, int32(0)
 	switch {
@@ -94,8 +103,9 @@ func (c *Client) listen(n *node, restBeats int) {
 	if quiet == pingAfterBeats {
 		n.enqueue(&protocol.Request{Op: protocol.OpPing})
 	}
-	if quiet >= silentAfterBeats {
-		close(w.silent)
-		n.watch = nil
+	if quiet >= goneAfterBeats {
+		n.hangUp(errSilent)
+	} else if quiet >= silentAfterBeats {
+		c.askAbout(n)
 	}
 }

@@ -25,7 +25,7 @@ const controlReadEvery, controlInspectEvery = time.Millisecond, 5 * time.Millise
 // waits to be retried, or has its reply.
 type call struct {
 	protocol.Request
-	// Exactly one of these takes the reply.
+	// Exactly one of these takes the reply, unless the call is a question.
 	done    chan struct{}
 	deliver func(log.Page, error)
 	inBurst bool
@@ -43,6 +43,8 @@ type call struct {
 	inquiry *inquiry
 	// unproven is set once witnesses have failed to bear a reply out.
 	unproven bool
+	// about is set for a question, which has no caller and never goes to the silent node.
+	about *silence
 }
 
 func (k *call) err() error {
@@ -108,7 +110,7 @@ func (c *Client) dispatch(k *call) {
 		return
 	}
 	n := c.sequencers[k.Shard]
-	if n == nil || n.down {
+	if n == nil || !k.mayGoTo(n) {
 		n = c.guess(k)
 	}
 	if n == nil {
@@ -119,6 +121,8 @@ func (c *Client) dispatch(k *call) {
 	c.assign(k, n)
 	c.sendInTime(k)
 }
+
+func (k *call) mayGoTo(n *node) bool { return !n.down && (k.about == nil || k.about.node != n) }
 
 // assign makes a call pending at a node, which is dialled if need be.
 func (c *Client) assign(k *call, n *node) {
@@ -136,7 +140,7 @@ func (c *Client) assign(k *call, n *node) {
 func (c *Client) guess(k *call) *node {
 	c.candidates = c.candidates[:0]
 	for id, n := range c.nodes {
-		if !n.down && (n.listed || n.running) {
+		if k.mayGoTo(n) && (n.listed || n.running) {
 			c.candidates = append(c.candidates, placement.Node{ID: id, Host: n.host, Zone: n.zone})
 		}
 	}
@@ -161,7 +165,11 @@ func (c *Client) retry(k *call, why string) {
 		return
 	}
 	k.endInquiry()
-	c.retries.Inc()
+	if k.about == nil {
+		c.retries.Inc()
+	} else if k.about.isOver() || k.tries == questionTries {
+		return
+	}
 	k.tries++
 	k.why = why
 	if k.tries <= 2 { // a redirect or a dead node: the next try is likely to work
@@ -222,6 +230,8 @@ func (c *Client) onReply(n *node, p *protocol.Reply) {
 		k.reply = *p
 		k.reply.Payload = slices.Clone(p.Payload)
 		switch {
+		case k.about != nil:
+			k.about.onAnswer(p.Status)
 		case k.done == nil:
 			c.pages.put(k)
 		case !p.Assertion.IsSet():
@@ -262,8 +272,11 @@ func (c *Client) redirect(k *call, from *node, payload []byte) {
 		if !n.listed && hint.Addr != "" {
 			n.addr = hint.Addr
 		}
-		if n.down && n != from {
+		if !k.mayGoTo(n) && n != from {
 			n.relay = from
+		}
+		if k.about != nil && k.about.node == n { // It is still the sequencer.
+			return
 		}
 		if n.addr != "" {
 			c.sequencers[k.Shard] = n

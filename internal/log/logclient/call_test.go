@@ -13,6 +13,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/protocol"
 	"github.com/lanternwatch/shardlog/internal/rpc"
+	"github.com/lanternwatch/shardlog/internal/rpc/rpctest"
 )
 
 func TestACrowdAsksForTheControlLogNoMoreOftenThanAFew(t *testing.T) {
@@ -63,17 +64,21 @@ func TestAStarvedClientIsSlowerToTakeANodeForSilent(t *testing.T) {
 		simtime.Test(t, func(t *testing.T) {
 			c := New(Config{
 				Cluster: log.Cluster{Shards: 1, Replicas: 1, Founders: []log.Member{{Name: "a", Host: "a"}}},
-				RPC:     rpc.Config{CoreWait: func() float64 { return coreWait }},
+				RPC:     rpc.Config{CoreWait: func() float64 { return coreWait }, Dial: new(rpctest.Network).Config().Dial},
 			}, slog.New(slog.DiscardHandler), nil)
 			defer c.Close()
-			w, began := &watch{silent: make(chan struct{})}, time.Now()
+			w, began := &watch{ended: make(chan error, 1)}, time.Now()
 			c.mu.Lock()
 			n := c.guess(&call{})
 			n.watch, n.unanswered, n.running = w, true, true
 			c.mu.Unlock()
-			<-w.silent
+			for isSilent := false; !isSilent && time.Since(began) < time.Minute; time.Sleep(time.Millisecond) {
+				c.mu.Lock()
+				isSilent = n.silence != nil
+				c.mu.Unlock()
+			}
 			if took := time.Since(began); (took - want).Abs() > beatInterval {
-				t.Errorf("with a wait for a core of %v it hung up after %v, want %v", coreWait, took, want)
+				t.Errorf("with a wait for a core of %v it took the node for silent after %v, want %v", coreWait, took, want)
 			}
 		})
 	}

@@ -123,6 +123,11 @@ func (c *Client) SetMembers(members []log.Member) {
 func (c *Client) Close() error {
 	c.mu.Lock()
 	c.close()
+	for _, n := range c.nodes {
+		if n.next != nil {
+			n.next.Close()
+		}
+	}
 	c.mu.Unlock()
 	c.pages.close()
 	c.goroutines.Wait()

@@ -46,6 +46,8 @@ type node struct {
 	pending    map[uint64]*call
 	follows    int      // how many of pending are subscriptions
 	watch      *watch   // nil while there is no connection
+	silence    *silence // nil unless it is silent
+	next       *route   // to use in place of a silent one
 	frames     [][]byte // bounded by the pending calls
 	spare      []byte
 	ready      chan struct{}
@@ -135,6 +137,7 @@ func (c *Client) run(n *node) {
 
 func (c *Client) fail(n *node, connected bool, err error) {
 	n.down, n.frames, n.watch = true, nil, nil
+	n.endSilence()
 	why := n.addr + ": " + err.Error()
 	for _, k := range n.pending {
 		n.release(k)
@@ -143,42 +146,66 @@ func (c *Client) fail(n *node, connected bool, err error) {
 	}
 }
 
-// converse uses one connection until it fails.
-func (c *Client) converse(n *node) (connected bool, err error) {
+// A route is a connection to a node. If it passes through another, detour says why.
+type route struct {
+	*rpc.Conn
+	addr   string
+	detour error
+}
+
+// connect dials a node, or else its relay.
+func (c *Client) connect(parent context.Context, n *node) (*route, error) {
 	c.mu.Lock()
 	addr, timeout := n.addr, firstDialTimeout
-	if n.down {
+	if n.down || n.silence != nil {
 		timeout = max(2*timeout, min(2*n.lateDial, time.Duration(c.cfg.Crowd)*dialPerClient))
 	}
-	n.enqueue(&protocol.Request{Op: protocol.OpPing})
 	c.mu.Unlock()
 
-	ctx, cancel := context.WithTimeout(c.ctx, timeout)
+	ctx, cancel := context.WithTimeout(parent, timeout)
+	defer cancel()
 	dialling := c.cfg.RPC
 	if timeout > 2*firstDialTimeout {
 		dialling.DeadAfter = timeout
 	}
 	began := time.Now()
 	conn, err := rpc.Dial(ctx, dialling, addr, protocol.Service)
-	cancel()
-	n.lateDial = 0 // Only this goroutine uses it.
+	c.mu.Lock()
+	n.lateDial = 0
 	if errors.Is(err, rpc.ErrNoHandshake) && time.Since(began) >= timeout {
 		n.lateDial = timeout
 	}
-	relayed := err != nil
-	if relayed {
-		conn = c.dialRelay(n)
+	c.mu.Unlock()
+	if err != nil && parent.Err() == nil {
+		conn = c.dialRelay(parent, n)
 	}
-	if relayed && conn == nil {
+	if conn == nil {
+		return nil, err
+	}
+	return &route{conn, addr, err}, nil
+}
+
+// converse uses one connection until it fails.
+func (c *Client) converse(n *node) (connected bool, err error) {
+	c.mu.Lock()
+	r := n.next
+	n.next = nil
+	n.enqueue(&protocol.Request{Op: protocol.OpPing})
+	c.mu.Unlock()
+	if r == nil {
+		r, err = c.connect(c.ctx, n)
+	}
+	if err != nil {
 		return false, err
 	}
+	conn := r.Conn
 	group, ctx := errgroup.WithContext(c.ctx)
-	if relayed {
-		c.logger.Warn("cannot reach a log node, so another passes on the calls", "addr", addr, "error", err)
-		group.Go(func() error { return c.awaitDirectRoute(ctx, addr) })
+	if r.detour != nil {
+		c.logger.Warn("cannot reach a log node, so another passes on the calls", "addr", r.addr, "error", r.detour)
+		group.Go(func() error { return c.awaitDirectRoute(ctx, r.addr) })
 	}
 	context.AfterFunc(ctx, func() { conn.Close() })
-	w := &watch{silent: make(chan struct{})}
+	w := &watch{ended: make(chan error, 1)}
 	c.mu.Lock()
 	n.watch = w
 	c.mu.Unlock()
@@ -189,7 +216,7 @@ func (c *Client) converse(n *node) (connected bool, err error) {
 }
 
 // dialRelay returns a connection to n through another node, or nil.
-func (c *Client) dialRelay(n *node) *rpc.Conn {
+func (c *Client) dialRelay(ctx context.Context, n *node) *rpc.Conn {
 	c.mu.Lock()
 	var addr string
 	if n.relay != nil {
@@ -199,7 +226,7 @@ func (c *Client) dialRelay(n *node) *rpc.Conn {
 	if addr == "" {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(c.ctx, 2*firstDialTimeout)
+	ctx, cancel := context.WithTimeout(ctx, 2*firstDialTimeout)
 	defer cancel()
 	conn, err := rpc.Dial(ctx, c.cfg.RPC, addr, protocol.RelayService)
 	if err != nil {
@@ -267,6 +294,8 @@ func (c *Client) receive(n *node, conn *rpc.Conn, w *watch) error {
 		}
 		c.mu.Lock()
 		n.down, n.unanswered, w.idle = false, false, 0
+		w.quiet.Store(notListening)
+		n.endSilence()
 		for i := range replies {
 			c.onReply(n, &replies[i])
 		}
@@ -275,7 +304,6 @@ func (c *Client) receive(n *node, conn *rpc.Conn, w *watch) error {
 		if cap(frame) <= frameBytes {
 			buf = frame
 		}
-		w.quiet.Store(notListening)
 		c.pages.waitForCapacity()
 		w.quiet.Store(0)
 	}
