@@ -67,7 +67,9 @@ func (n *Node) hasLatestMembers() bool {
 }
 
 func (n *Node) wanted(p *peer) bool {
-	return p.listed && !p.draining && p.health&holdsGivenUp == 0 && (p.alive || n.now-p.changedAt <= n.cfg.Tuning.ReplaceAfter)
+	patience := n.cfg.Tuning.ReplaceAfter
+	isLost := !p.alive && n.now-p.changedAt > patience || n.hung(p) && n.hungFor(p, patience)
+	return p.listed && !p.draining && p.health&holdsGivenUp == 0 && !isLost
 }
 
 // fit reports whether p has been up for long enough, and is well enough, to be given work.
@@ -165,14 +167,14 @@ func (s *sequencer) moveReplicas() bool {
 
 // working reports whether a voter counts toward commits now.
 func (s *sequencer) working(p *peer) bool {
-	return p == s.node.self || p.alive && s.follower(p).counts()
+	return p == s.node.self || !s.node.absent(p) && s.follower(p).counts()
 }
 
 // beside returns a voter that has to leave if p is to stay, or nil. Of several, it prefers a silent one.
 func (s *sequencer) beside(p *peer) (rival *peer) {
 	conflict := topology.Conflict(s.node.rule, p, s.latest.voters, (*peer).site)
 	for _, q := range s.latest.voters {
-		if conflict != topology.Apart && q != p && p.site().To(q.site()) == conflict && (rival == nil || !q.alive) {
+		if conflict != topology.Apart && q != p && p.site().To(q.site()) == conflict && (rival == nil || s.node.absent(q)) {
 			rival = q
 		}
 	}
@@ -203,10 +205,10 @@ func (s *sequencer) mayJoin(p *peer) bool {
 	case leaving == nil:
 		return len(v) <= replicas || stuck
 	case stuck:
-		return !leaving.alive && s.beside(leaving) == nil
+		return s.node.absent(leaving) && s.beside(leaving) == nil
 	default:
 		// The two crowd each other until removeVoter can take one away, so that must be soon.
-		return len(v) == replicas && s.spread(nil) == replicas && (!leaving.alive || v.count(s.working) == len(v))
+		return len(v) == replicas && s.spread(nil) == replicas && (s.node.absent(leaving) || v.count(s.working) == len(v))
 	}
 }
 

@@ -8,7 +8,7 @@ import (
 // follow handles a message that only the sequencer of this epoch sends.
 func (r *replica) follow(leader *peer, m *message) {
 	r.leader, r.election, r.candidacy = leader, nil, candidacy{}
-	if !leader.alive || r.recoveryState == recovering && !r.timerSet {
+	if !r.hasLeader() || r.recoveryState == recovering && !r.timerSet {
 		r.wake(retryAfter)
 	}
 	switch m.kind {

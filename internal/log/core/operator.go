@@ -27,6 +27,9 @@ func (e epoch) generation() uint64 { return recovery.Generation(uint64(e)) }
 
 // Survey describes every replica, for a recovery plan.
 func (n *Node) Survey(only ...logtypes.Shard) recovery.Survey {
+	if n.hung(n.self) { // It is as little help as a dead node, but nobody may take it for stopped.
+		return recovery.Survey{Node: n.cfg.Name, Silence: "its disk hangs: mend that, or stop the node", Hears: []string{n.cfg.Name}}
+	}
 	only = slices.Sorted(slices.Values(only))
 	s := recovery.Survey{Node: n.cfg.Name, Incarnation: uint64(n.self.incarnation), Pledges: n.pledges, Vouched: n.vouched, Hears: n.heard()}
 	n.each(func(r *replica) {

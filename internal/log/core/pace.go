@@ -98,6 +98,18 @@ func (n *Node) batchIsOverdue() bool {
 	return age > min(slowFactor*paceFor(median), maxPace)
 }
 
+// hungFor reports whether p has said that its disk has kept it stalled for so long.
+func (n *Node) hungFor(p *peer, long Ticks) bool {
+	return p.health&stalled != 0 && n.delayOf(p) >= time.Duration(long)*TickInterval
+}
+
+// hung reports whether p's disk has stalled for as long as makes a silent node gone.
+func (n *Node) hung(p *peer) bool { return n.hungFor(p, n.cfg.Tuning.GoneAfter) }
+
+// absent reports whether p is of no use as a voter. One whose disk hangs still echoes
+// heartbeats, but every vote, report and acknowledgement of its waits for that disk.
+func (n *Node) absent(p *peer) bool { return !p.alive || n.hung(p) }
+
 // leavesElectionsToOthers reports whether this node is stalled, and a majority of the voters is not.
 func (r *replica) leavesElectionsToOthers() bool {
 	able := func(p *peer) bool { return p.alive && p.health&stalled == 0 }

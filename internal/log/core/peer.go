@@ -368,7 +368,11 @@ func (n *Node) acceptHeader(p *peer, h frameHeader) bool {
 		return false
 	}
 	if h.sent > p.received {
+		wasHung := n.hung(p)
 		p.received, p.steady, p.health, p.delay = h.sent, h.steady, h.health&^keepsTime, h.delay
+		if n.hung(p) != wasHung {
+			n.each(func(r *replica) { r.onPeerChanged(p) })
+		}
 		n.readClocks()
 		if receiver == n.self.incarnation && h.asked <= n.clocks.steady {
 			p.reading = reading{h.clock, h.asked, n.clocks.steady}

@@ -64,13 +64,13 @@ type heldPledge struct {
 // will have to restart, and then needs both its peers anyway, so a pledge costs
 // nothing. One that is only silent may return to find the holder gone in its turn.
 func (n *Node) gone(p *peer) bool {
-	return !p.alive && (p.refuses || n.now-p.changedAt >= n.cfg.Tuning.GoneAfter)
+	return n.hung(p) || !p.alive && (p.refuses || n.now-p.changedAt >= n.cfg.Tuning.GoneAfter)
 }
 
 // takesForGone also goes by the holder's verdict. A new run would otherwise wait
 // GoneAfter again before it asked, and the holder could not restart meanwhile.
 func (r *replica) takesForGone(p *peer) bool {
-	return r.node.gone(p) || r.pledge != nil && r.pledge.absent == p && !p.alive
+	return p != r.node.self && (r.node.gone(p) || r.pledge != nil && r.pledge.absent == p && !p.alive)
 }
 
 // mayUsePledges reports whether the replica is one of three settled voters, and has forgotten nothing.
@@ -82,14 +82,14 @@ func (r *replica) mayUsePledges() bool {
 // It repeats whatever may have been lost, so it is safe to call at any time.
 func (r *replica) reviewPledges() {
 	n := r.node
-	if h := r.held; h != nil && (!r.mayUsePledges() || h.members != r.members.pos || h.absent.alive) {
+	if h := r.held; h != nil && (!r.mayUsePledges() || h.members != r.members.pos || !n.absent(h.absent)) {
 		r.held = nil
 		r.send(h.giver, r.releaseOf(h.token))
 	}
 	if r.held == nil && r.mayUsePledges() {
 		voters := r.members.voters
 		absent := slices.IndexFunc(voters, r.takesForGone)
-		giver := slices.IndexFunc(voters, func(p *peer) bool { return p != n.self && p.alive })
+		giver := slices.IndexFunc(voters, func(p *peer) bool { return p != n.self && !n.absent(p) })
 		if absent >= 0 && giver >= 0 {
 			n.rounds++
 			r.held = &heldPledge{giver: voters[giver], absent: voters[absent], serial: n.rounds, members: r.members.pos}
@@ -98,7 +98,7 @@ func (r *replica) reviewPledges() {
 	r.requestPledge()
 
 	r.endPledgeIfMoved(r.members)
-	if r.pledge != nil && r.pledge.absent.alive && r.pledge.holder.alive {
+	if r.pledge != nil && !n.absent(r.pledge.absent) && r.pledge.holder.alive {
 		r.send(r.pledge.holder, message{kind: msgStillBound, serial: r.pledge.token})
 	}
 }
@@ -116,7 +116,7 @@ func (r *replica) onRequestPledge(from *peer, m *message) {
 	}
 	absent := voters[slices.IndexFunc(voters, func(p *peer) bool { return p != self && p != from })]
 	r.endPledgeIfMoved(r.members)
-	if absent.alive || r.pledge != nil && r.pledge.holder != from {
+	if !r.node.absent(absent) || r.pledge != nil && r.pledge.holder != from {
 		return
 	}
 	r.bind(from, absent, m.pos)
@@ -304,7 +304,7 @@ func (r *replica) withPledge(requiredVoters voters) *round {
 	o := r.round
 	for _, rep := range o.reports {
 		h := rep.pledge
-		if h == nil || rep.flags&flagRecovered == 0 || h.absent.alive || o.from(h.absent) != nil || !r.mayRelyOn(rep.from) || r.outlived(rep) {
+		if h == nil || rep.flags&flagRecovered == 0 || !r.node.absent(h.absent) || o.from(h.absent) != nil || !r.mayRelyOn(rep.from) || r.outlived(rep) {
 			continue
 		}
 		if rep.latest.pos == rep.members.pos && slices.Equal(rep.members.voters, requiredVoters) {

@@ -207,7 +207,11 @@ func (r *replica) raiseEpoch(e epoch) {
 	r.snooze(r.backoff() + r.campaignDelay())
 }
 
-func (r *replica) hasLeader() bool { return r.seq != nil || r.leader != nil && r.leader.alive }
+// hasLeader does not count one whose disk hangs, if the others could do without it.
+func (r *replica) hasLeader() bool {
+	n, present := r.node, func(p *peer) bool { return !r.node.absent(p) }
+	return r.seq != nil || r.leader != nil && r.leader.alive && !(n.hung(r.leader) && r.latest.isQuorum(present))
+}
 
 // forgetLeader is called when p has shown that it is not the sequencer.
 func (r *replica) forgetLeader(p *peer) {
@@ -269,7 +273,7 @@ func (r *replica) onTimer() {
 	}
 }
 
-// onPeerChanged is called when p has become reachable or silent.
+// onPeerChanged is called when p has become reachable or silent, or its disk has begun or ceased to hang.
 func (r *replica) onPeerChanged(p *peer) {
 	r.reviewPledges()
 	switch {

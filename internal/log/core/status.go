@@ -164,6 +164,8 @@ func (r *replica) whyUnconverged(target voters) string {
 			return fmt.Sprintf("is a replica short until %s, which is no member, has been replaced", p.describe())
 		case !p.alive && n.now-p.changedAt > convergeWithin:
 			return fmt.Sprintf("is a replica short while %s is silent", p.describe())
+		case n.hung(p):
+			return fmt.Sprintf("is a replica short while the disk of %s hangs", p.describe())
 		case r.seq != nil && p.alive && !r.seq.working(p) && n.now-r.seq.since > convergeWithin:
 			return fmt.Sprintf("is a replica short while %s catches up", p.describe())
 		}
@@ -190,7 +192,7 @@ func logName(shard logtypes.Shard) string {
 const recoverAdvice = "'shardlog recover' says what could be lost by going on without"
 
 func (r *replica) heldUpByPledge() bool {
-	return r.pledge != nil && !r.pledge.holder.alive && r.pledge.absent.alive
+	return r.pledge != nil && r.node.absent(r.pledge.holder) && !r.node.absent(r.pledge.absent)
 }
 
 func (r *replica) moving() bool {
@@ -221,7 +223,7 @@ func (r *replica) whyWaiting() string {
 	if r.heldUpByPledge() {
 		return fmt.Sprintf("has pledged not to go on without %s, which may be only cut off: bring that back; %s it", r.pledge.holder.describe(), recoverAdvice)
 	}
-	if p := r.pledge; p != nil && p.covered && r.recoveryState == recovering && !p.absent.alive && !r.mayRelyOn(p.holder) {
+	if p := r.pledge; p != nil && p.covered && r.recoveryState == recovering && r.node.absent(p.absent) && !r.mayRelyOn(p.holder) {
 		return fmt.Sprintf("is on an empty, damaged or old disk, and cannot tell whether %s is current until it hears from %s: "+
 			"bring that back; %s it", p.holder.describe(), p.absent.describe(), recoverAdvice)
 	}
@@ -256,7 +258,7 @@ func (r *replica) whyWaiting() string {
 	}
 	var silent, lost []string
 	for _, p := range r.latest.voters {
-		if !p.alive {
+		if r.node.absent(p) {
 			silent = append(silent, p.name)
 		} else if r.round != nil && r.round.from(p) != nil && r.round.from(p).flags&flagDamaged != 0 {
 			lost = append(lost, p.name)

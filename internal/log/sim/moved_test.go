@@ -194,9 +194,14 @@ func TestAVoterStaysUntilEnoughOthersKnowOfTheMove(t *testing.T) {
 		hanging, draining := s.hosts[(first+1)%3], s.hosts[(first+2)%3]
 		hanging.slowUntil = s.now + 30*time.Second
 		s.list(o.sequencer.name + hanging.name + strings.ToLower(draining.name) + "D")
-		s.askAll(s.logs, 20*time.Second)
-		if voters := o.sequencer.process.LogStatus(o.shard).Voters; len(voters) != 4 {
-			o.failf("has %d voters", len(voters))
+		for range 40 { // The hanging one may be replaced meanwhile.
+			s.askAll(s.logs, 500*ms)
+			if voters := s.voters(o); !strings.Contains(voters, draining.name) {
+				o.failf("has the voters %s", voters)
+			}
+		}
+		if voters := s.voters(o); !strings.Contains(voters, "D") {
+			o.failf("has the voters %s", voters)
 		}
 		s.finish()
 	})
