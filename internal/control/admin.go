@@ -97,14 +97,15 @@ func (a *Admin) AddMember(ctx context.Context, m cluster.Member) error {
 }
 
 // Retire sets a member to Draining or Removed, unless that would leave too few for its role.
-func (a *Admin) Retire(ctx context.Context, name string, status Status) error {
-	return a.setMember(ctx, name, nil, a.retiring(name, status))
+// Its successors, which wait for it to go before they join, count among those that are left.
+func (a *Admin) Retire(ctx context.Context, name string, status Status, successors ...cluster.Member) error {
+	return a.setMember(ctx, name, nil, a.retiring(name, status, successors))
 }
 
 // RemoveAsOf removes a member on the strength of what was found under one version of
 // the list. It is void under any other: the node's drain may have been cancelled since.
-func (a *Admin) RemoveAsOf(ctx context.Context, name string, version logtypes.Position) error {
-	return a.setMember(ctx, name, &version, a.retiring(name, Removed))
+func (a *Admin) RemoveAsOf(ctx context.Context, name string, version logtypes.Position, successors ...cluster.Member) error {
+	return a.setMember(ctx, name, &version, a.retiring(name, Removed, successors))
 }
 
 // VoidDeletes has the blob nodes forget the deletions so far, which records that are now given up may have ordered.
@@ -120,12 +121,15 @@ func (a *Admin) Renumber(ctx context.Context, above logtypes.Position) error {
 	return a.submit(ctx, record{Op: opRenumber, Above: above})
 }
 
-func (a *Admin) retiring(name string, status Status) func(Member, []Member) (Member, error) {
+func (a *Admin) retiring(name string, status Status, successors []cluster.Member) func(Member, []Member) (Member, error) {
 	return func(old Member, others []Member) (Member, error) {
 		if old.Name == "" || old.Status == Removed && status != Removed {
 			return old, apierr.New(apierr.NotFound, "there is no node %q", name)
 		}
 		hosts := map[string]bool{}
+		for _, m := range successors {
+			hosts[m.Host] = true
+		}
 		for _, m := range others {
 			if m.Role == old.Role && m.Status == Active {
 				hosts[m.Host] = true

@@ -80,15 +80,16 @@ func (j *joiner) try(ctx context.Context) error {
 	}
 	_, more := j.nodes.ListOnAll(ctx, joiningLogs, j.file.AdminToken, outsiders)
 	failures = append(failures, more...)
-	addsLog := slices.ContainsFunc(outsiders, func(n cluster.Node) bool { return n.Role == cluster.Log })
-	if addsLog && len(failures) > 0 {
-		return fmt.Errorf("a log node must be in every host's cluster file first; bring back or remove the nodes that did not list it: %w", errors.Join(failures...))
-	}
 	_, err = cluster.ListIn(j.path, listed)
 	if err != nil {
 		return err
 	}
+	var logWaits error
 	for _, n := range outsiders {
+		if n.Role == cluster.Log && len(failures) > 0 {
+			logWaits = fmt.Errorf("a log node must be in every host's cluster file first; bring back or remove the nodes that did not list it: %w", errors.Join(failures...))
+			continue
+		}
 		// A node that is not running must not be given replicas or shards.
 		err = j.nodes.Probe(ctx, n.Member)
 		if err != nil && !errors.Is(err, operator.ErrNotReady) {
@@ -104,7 +105,7 @@ func (j *joiner) try(ctx context.Context) error {
 		}
 		j.log.Info("joined the cluster", "node", n.Name)
 	}
-	return nil
+	return logWaits
 }
 
 func adminOf(file *cluster.File, path string) (*client.Client, error) {

@@ -42,6 +42,39 @@ func (o *Operator) CheckListed(ctx context.Context, m cluster.Member) error {
 	return nil
 }
 
+// successorsOf returns the running log nodes that wait to join, if a silent log node is to leave. They can't join
+// until it has gone, since its cluster file does not list them. So its removal must not wait for them in turn.
+func (o *Operator) successorsOf(ctx context.Context, leaver control.Member) (successors []cluster.Member) {
+	if leaver.Role != cluster.Log {
+		return nil
+	}
+	members, hosts := o.View.Members(), map[string]bool{}
+	var others []cluster.Member
+	for _, m := range members {
+		if m.Role == cluster.Log && m.Status == control.Active && m.Name != leaver.Name {
+			others, hosts[m.Host] = append(others, m.Member), true
+		}
+	}
+	if len(hosts) >= o.Cluster.Replicas {
+		return nil
+	}
+	listed, _ := o.Nodes.ListOnAll(ctx, others, o.Cluster.AdminToken, nil) // A joiner is in the file of each that answers.
+	for _, n := range listed {
+		if n.Role != cluster.Log || n.Retired || slices.ContainsFunc(members, func(m control.Member) bool { return m.Name == n.Name }) {
+			continue
+		}
+		if _, runs := o.askStorage(ctx, control.Member{Member: n.Member}); runs {
+			successors = append(successors, n.Member)
+		}
+	}
+	if len(successors) > 0 {
+		if _, answered := (removal{ask: o.askStorage}).askPatiently(ctx, leaver); answered {
+			return nil
+		}
+	}
+	return successors
+}
+
 // ListOnAll has each member put nodes in its cluster file. It returns the joiners and retired
 // nodes of all those files, and an error for each member that did not do it.
 func (n *Nodes) ListOnAll(ctx context.Context, members []cluster.Member, adminToken string, nodes []cluster.Node) ([]cluster.Node, []error) {

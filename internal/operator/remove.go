@@ -42,7 +42,7 @@ func (o *Operator) RemoveNode(ctx context.Context, name string, force bool) erro
 	list := o.View.MemberList()
 	i := slices.IndexFunc(list.Members, func(m control.Member) bool { return m.Name == name })
 	if i >= 0 && force {
-		if err := o.admin.Retire(ctx, name, control.Removed); err != nil {
+		if err := o.admin.Retire(ctx, name, control.Removed, o.successorsOf(ctx, list.Members[i])...); err != nil {
 			return err
 		}
 		if err := o.View.Sync(ctx); err != nil {
@@ -70,7 +70,7 @@ func (o *Operator) RemoveNode(ctx context.Context, name string, force bool) erro
 	if err := removal.check(ctx); err != nil {
 		return err
 	}
-	if err := o.admin.RemoveAsOf(ctx, name, list.Version); err != nil {
+	if err := o.admin.RemoveAsOf(ctx, name, list.Version, o.successorsOf(ctx, removal.leaver)...); err != nil {
 		return err
 	}
 	removal.awaitNews(ctx)

@@ -326,3 +326,39 @@ func TestALogNodeIsNotAddedUntilEveryHostsFileListsIt(t *testing.T) {
 	f.must(f.file.Save(f.path()))
 	operator.run(0, "node", "add", "log-4")
 }
+
+// RES10. The new host waited for the dead nodes' removal, and their removal for the new host.
+func TestADeadHostOfThreeIsReplacedByANewOne(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("needs all of 127.0.0.0/8")
+	}
+	t.Parallel()
+	f := foundFleet(t)
+	f.send()
+	f.stops[2]()
+	f.run(1, "node", "remove", "log-3", "--force") // Nothing would take its place.
+
+	copied := filepath.Join(t.TempDir(), "cluster.json")
+	f.must(f.file.Save(copied))
+	harness.Background(t, filepath.Join(f.dir, "logs", "joiner.log"), "host", "--cluster", copied, "--host", f.host(4), "--dir", f.dir, "--join", "log,blob")
+	left := 2
+	for _, n := range f.file.Nodes {
+		if n.Host == f.host(3) {
+			harness.Eventually(t, n.Name+" is removed", func() error { return f.admin.RemoveNode(t.Context(), n.Name) })
+		} else {
+			left++
+		}
+	}
+	harness.Eventually(t, "the new log node has every log", func() error {
+		status, err := f.admin.Status(t.Context())
+		isNew := func(n client.NodeStatus) bool {
+			return n.Name == "log-"+f.host(4) && n.Ready && fmt.Sprint(n.Detail["replicas"]) == fmt.Sprint(f.file.Shards+1)
+		}
+		if len(status.Nodes) != left || !slices.ContainsFunc(status.Nodes, isNew) {
+			return errors.Join(err, fmt.Errorf("%+v", status))
+		}
+		return nil
+	})
+	f.send()
+	f.checkTotals()
+}
