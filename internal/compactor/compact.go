@@ -318,12 +318,8 @@ func (t *task) compactRun(ctx context.Context, j plan.Job, inputs []*block.Block
 	}
 	slices.Sort(record.Inputs)
 	for _, b := range outputs {
-		headerBytes, _ := block.HeaderBytes(b.Data()) // it has just been opened
-		u := shard.Upload{
-			Rows: uint32(b.Rows), Bytes: uint32(b.Bytes), HeaderBytes: uint32(headerBytes),
-			MinTime: logtypes.Time(b.MinTime), MaxTime: logtypes.Time(b.MaxTime), Level: uint8(j.LevelOf(cuts, logtypes.Time(b.MinTime))),
-			Series: uint32(b.Series), Keys: b.Keys,
-		}
+		u := shard.UploadOf(b)
+		u.Level = uint8(j.LevelOf(cuts, u.MinTime))
 		u.Blob, err = t.client.NewBlock(ctx, t.dataset, t.shard, uploadLead)
 		if err != nil {
 			return err

@@ -71,6 +71,9 @@ func (c *Client) Check(ctx context.Context, id shard.DatasetID, d Deletion) (Che
 		}
 		return bind.CheckCost(condition)
 	})
+	if err == nil && d.Positions != nil {
+		err = c.checkFirstMeaning(ctx, id, shards, d.Where, qualified, meaning.Resolved, condition)
+	}
 	if err == nil {
 		meaning, err = c.storedMeaning(ctx, id, shards, d, meaning, condition)
 	}
@@ -90,6 +93,9 @@ func (c *Client) Check(ctx context.Context, id shard.DatasetID, d Deletion) (Che
 	}
 	if err == nil && d.Positions == nil {
 		err = c.checkRepeats(ctx, id, d, meaning, condition)
+	}
+	if err == nil {
+		err = checkUnlisted(ctx, d, meaning)
 	}
 	if len(qualified) > 0 && apierr.Is(err, apierr.BadQuery) {
 		err = meaningFault{err}

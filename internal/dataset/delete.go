@@ -47,6 +47,8 @@ type Deletion struct {
 
 	// mayPredateDialect is set for the repeat of a delete that may have been accepted before cluster version 4.
 	mayPredateDialect bool
+	// unlisted is for such a repeat of any delete, and is as in shard.Repeated.
+	unlisted shard.TimeRanges
 }
 
 // checkOwner keeps a cluster on cloned or old disks from acknowledging a removal, which the current disks would not have.
@@ -74,6 +76,7 @@ func (c *Client) delete(ctx context.Context, id shard.DatasetID, d Deletion, bou
 	record.Protects = c.Protects()
 	if bounds != nil {
 		record.Repeat, record.Before, record.BeforeHistory = true, record.Epoch, bounds[c.Layout.Home(id)]
+		record.Unmatched = d.unlisted
 	}
 	date, err := c.Date(ctx)
 	if err != nil {

@@ -3,17 +3,18 @@ package dataset
 import (
 	"context"
 	"crypto/rand"
+	"fmt"
+	"math"
+	"strings"
+	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
-	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
 const newDeleteAdvice = "Nothing was deleted. Make a new delete, with a condition that spares later events, such as AND time < '…'"
-
-var errPositionsNeedV4 = apierr.New(apierr.Conflict, `"positions" needs 'shardlog upgrade finalize' to have been run before the rollback. %s`, newDeleteAdvice)
 
 // repeatByPositions takes again what a delete took at d.Positions, wherever a rollback has undone that: see shard/rollback_lineage.go.
 //
@@ -27,9 +28,6 @@ func (c *Client) repeatByPositions(ctx context.Context, id shard.DatasetID, d De
 	}
 	if d.Positions[c.Layout.Home(id)] == 0 {
 		return nil, apierr.New(apierr.BadRequest, `"positions" must be all of those in the reply to a delete from %q, which always names shard %d`, id.Name, c.Layout.Home(id))
-	}
-	if c.ClusterVersion() < version.V4 {
-		return nil, errPositionsNeedV4
 	}
 	// The guard is read first. A rollback after this voids the records, whose bounds may be wrong by then.
 	guard, err := c.GuardOf(ctx, id)
@@ -50,11 +48,52 @@ func (c *Client) repeatByPositions(ctx context.Context, id shard.DatasetID, d De
 		return nil, writer.NotFound(id)
 	}
 	d.Key, d.KeyTime = rand.Text(), 0
+	d.unlisted, err = c.spareRepeated(ctx, id, lost)
+	if err != nil {
+		return nil, err
+	}
 	d.mayPredateDialect = !finalized
 	if _, err := c.delete(writer.WithEpoch(ctx, guard.Epoch), id, d, lost); err != nil {
 		return nil, err
 	}
 	return d.Positions, nil
+}
+
+// spareRepeated has the shards that a repeat is for move the events that senders have repeated since out of its reach.
+// It returns the times of those that they can't tell from others.
+func (c *Client) spareRepeated(ctx context.Context, id shard.DatasetID, lost writer.Bounds) (all shard.TimeRanges, _ error) {
+	if !c.Protects() {
+		return nil, nil
+	}
+	for at, history := range lost { // one by one, since each may hold a whole block
+		unlisted, err := c.SpareRepeated(ctx, id, at, history)
+		if err != nil {
+			return nil, err
+		}
+		all.AddAll(unlisted)
+	}
+	return all, nil
+}
+
+// checkUnlisted refuses a repeat that matches an event at one of those times.
+func checkUnlisted(ctx context.Context, d Deletion, meaning shard.Meaning) error {
+	if len(d.unlisted) == 0 {
+		return nil
+	}
+	var ranges []string
+	for _, r := range d.unlisted {
+		// To the second, outwards, and within the years that events can have.
+		first, last := time.Unix(max(r.First/1e9, 0), 0), time.Unix(min(r.Last/1e9, math.MaxInt64/int64(time.Second)-1)+1, 0)
+		ranges = append(ranges, fmt.Sprintf("time >= '%s' AND time < '%s'", first.UTC().Format(time.RFC3339), last.UTC().Format(time.RFC3339)))
+	}
+	times := strings.Join(ranges, " OR ")
+	if d.Count != nil {
+		if count, err := d.Count(ctx, fmt.Sprintf("(%s\n) AND (%s)", d.Where, times), meaning); err != nil || count == 0 {
+			return err
+		}
+	}
+	return apierr.New(apierr.Conflict, "senders have repeated so many events since the rollback that the cluster can't tell which of those that match it must spare. "+
+		"Nothing was deleted. Send the positions with AND NOT (%s), and make a new delete for what must go at those times", times)
 }
 
 // findLost returns the BeforeHistory for each shard of the read set that has lost its position.

@@ -241,20 +241,20 @@ func TestARepeatByPositionsScreensReplayedBatches(t *testing.T) {
 	})
 }
 
+// The restore is one that an earlier release made.
 func TestPositionsThatCannotBePlacedTakeNothing(t *testing.T) {
-	eachRollback(t, func(s *story, goBack func(cut)) {
+	plainStory(t, func(s *story) {
 		active := version.V3
 		s.ClusterVersion = func() version.Cluster { return active }
 		s.widen(2)
 		s.do("batch", 8)
-		lost := s.undo("delete", goBack)
+		lost := s.undo("delete", s.restore)
 		s.do("batch", 8)
 		want := func(code apierr.Code, why string) {
 			if err := s.repeatByPositions(lost); !apierr.Is(err, code) || len(s.batches()) != 16 {
 				s.t.Errorf("%s, the repeat got %v, and left %v", why, err, s.batches())
 			}
 		}
-		want(apierr.Conflict, "before finalize")
 		active = version.V4
 		want(apierr.Conflict, "after a rollback from before finalize")
 		home := s.Layout.Home(id)
@@ -266,16 +266,6 @@ func TestPositionsThatCannotBePlacedTakeNothing(t *testing.T) {
 				want(code, fmt.Sprint("with ", s.positions[lost]))
 			}
 		}
-	})
-}
-
-// Before finalize a round can give the home no keys, so the other shards are asked.
-func TestADeleteThatOnlyAnotherShardHasKeptIsKnownBeforeFinalize(t *testing.T) {
-	eachRollback(t, func(s *story, goBack func(cut)) {
-		s.ClusterVersion = func() version.Cluster { return version.V3 }
-		kept := s.loseOpaqueDelete(0, goBack)
-		s.do("batch", 8)
-		s.wantRefused(kept)
 	})
 }
 

@@ -261,7 +261,7 @@ func TestABackupKeepsTheRefusalOfSalvagedKeys(t *testing.T) {
 }
 
 func (c *Client) cluster() *rollback.Cluster {
-	return &rollback.Cluster{Log: c.Log, Blobs: c.Blobs, Layout: c.Layout, KeyWindow: c.KeyWindow, Clock: c.Clock, ClusterVersion: c.ClusterVersion}
+	return &rollback.Cluster{Log: c.Log, Blobs: c.Blobs, Layout: c.Layout, KeyWindow: c.KeyWindow, Clock: c.Clock}
 }
 
 func (c *Client) catalog(ctx context.Context, s logtypes.Shard) *shard.Catalog {

@@ -6,7 +6,6 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
-	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/sql"
@@ -52,7 +51,7 @@ func (c *Client) checkRepeats(ctx context.Context, id shard.DatasetID, d Deletio
 		_, isLabel := block.LabelOfField(field)
 		return field != sql.TimeField && (!isLabel || !slices.Contains(condition.Named, field)) // A search of whole events names no field.
 	}
-	if d.CountContested == nil || c.ClusterVersion() < version.V4 || !slices.ContainsFunc(condition.Fields, mayBeValue) {
+	if d.CountContested == nil || !slices.ContainsFunc(condition.Fields, mayBeValue) {
 		return nil
 	}
 	if holding, err := c.Holds(ctx, id); err != nil || holding != HoldsSamples {

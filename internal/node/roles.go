@@ -116,7 +116,7 @@ func (n *node) beIngest() error {
 	queryMembers.watch(n, dryRuns.SetMembers)
 	n.api.DryRuns, n.api.Shedder = dryRuns, role
 	n.api.Shards = dataset.New(writer.New(writer.Config{Log: n.anyHistory, Blobs: blobs, Layout: n.layout(), Now: n.clock.Estimate, Clock: n.clock}))
-	n.api.Reconciler = &rollback.Cluster{Log: n.anyHistory, Blobs: blobs, Layout: n.layout(), KeyWindow: cfg.KeyWindow, Clock: n.clock, ClusterVersion: n.view.ClusterVersion}
+	n.api.Reconciler = &rollback.Cluster{Log: n.anyHistory, Blobs: blobs, Layout: n.layout(), KeyWindow: cfg.KeyWindow, Clock: n.clock}
 	repairs := operator.Config{Cluster: n.file, View: n.view, Nodes: n.api.Nodes, Witness: n.api.Witness, Reconciler: n.api.Reconciler}
 	n.tasks = append(n.tasks, operator.New(repairs, control.NewAdmin(n.view, n.file.Replicas)).ReadmitTenants)
 	n.api.Alerts = n.alertStore(queryNodes)

@@ -59,5 +59,5 @@ func (n *Node) countHeld() (retentions int, kept, expiring []logtypes.Shard) {
 }
 
 func clusterOf(c *writer.Client) *rollback.Cluster {
-	return &rollback.Cluster{Log: c.Log, Blobs: c.Blobs, Layout: c.Layout, ClusterVersion: c.ClusterVersion}
+	return &rollback.Cluster{Log: c.Log, Blobs: c.Blobs, Layout: c.Layout}
 }

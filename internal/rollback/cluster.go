@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
-	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/log"
@@ -31,11 +30,7 @@ type Cluster struct {
 	KeyWindow time.Duration
 	// Clock gives the agreed time, by which blobs are named. Without it stamps do.
 	Clock *clock.Clock
-	// ClusterVersion returns the active one. Without it, that is this build's latest.
-	ClusterVersion func() version.Cluster
 }
-
-func (c *Cluster) hasV4() bool { return c.ClusterVersion == nil || c.ClusterVersion() >= version.V4 }
 
 var errOvertaken = errors.New("overtaken by another recovery")
 

@@ -29,15 +29,13 @@ type round struct {
 	// shards has the latest answer of each. Those of the suspended ones can't change but by this round, or a later one.
 	shards    []shard.AskRoutes
 	suspended map[logtypes.Shard]bool
-	// isV4 is read once, so that an upgrade can't be finalized halfway through the round.
-	isV4 bool
 }
 
 // Reconcile makes the datasets consistent again after an operator has accepted the loss of some shards' latest
 // records. It keeps every event that is left and was not dropped, and the latest settings that any shard has.
 // It needs every shard, and the blob store. After an error, call it again: some shards may refuse batches until a call has succeeded.
 func (c *Cluster) Reconcile(ctx context.Context) error {
-	r := &round{Cluster: c, suspended: map[logtypes.Shard]bool{}, isV4: c.hasV4()}
+	r := &round{Cluster: c, suspended: map[logtypes.Shard]bool{}}
 	if _, err := r.now(ctx); err != nil { // the round could not end without it
 		return err
 	}
@@ -136,11 +134,7 @@ func (r *round) reconcile(ctx context.Context, d *plan.Dataset) error {
 	if table != nil {
 		d.Reinstate()
 	}
-	var homeLosses []shard.Loss
-	if r.isV4 {
-		homeLosses = home.Losses
-	}
-	keys, err := readKeys(d.ID, d.Width(), homeLosses, shards, func(s logtypes.Shard, q shard.Question) error {
+	keys, err := readKeys(d.ID, d.Width(), home.Losses, shards, func(s logtypes.Shard, q shard.Question) error {
 		_, err := shard.Ask(ctx, r.Log, s, q)
 		return err
 	})
@@ -170,9 +164,7 @@ func (r *round) reconcile(ctx context.Context, d *plan.Dataset) error {
 func (r *round) records(step *plan.Step, homeLosses []shard.Loss) (records []shard.Record) {
 	part, rest := step.Reconcile, step.Receipts
 	part.Round, part.HomeLosses = r.number, homeLosses
-	if r.isV4 {
-		part.KeyWindow = max(r.KeyWindow, idempotency.CallKeyWindow)
-	}
+	part.KeyWindow = max(r.KeyWindow, idempotency.CallKeyWindow)
 	for deletes := step.LostDeletes; len(records) == 0 || len(rest)+len(deletes) > 0; part.Forget = nil {
 		count := min(len(rest), receiptsPerRecord)
 		part.Receipts, rest = rest[:count], rest[count:]
@@ -207,13 +199,13 @@ func (r *round) resume(ctx context.Context) error {
 		}
 	}
 	if len(unreconciled) > 0 {
-		then(r.allShards(), &shard.BeginEpoch{Round: r.number, Epoch: shard.EpochFrom(rand.Text()), KeyWindow: r.KeyWindow, Now: now, HasLostKeys: r.isV4})
+		then(r.allShards(), &shard.BeginEpoch{Round: r.number, Epoch: shard.EpochFrom(rand.Text()), KeyWindow: r.KeyWindow, Now: now, HasLostKeys: true})
 	}
-	then(unreconciled, &shard.HoldOrphans{Round: r.number, Now: now, Expires: r.isV4})
+	then(unreconciled, &shard.HoldOrphans{Round: r.number, Now: now, Expires: true})
 	if version := blob.ListVersionOf(r.Blobs); version > 0 {
 		then(unreconciled, &shard.RequireList{Version: version}) // one may have been among the lost records
 	}
 	then(intact, &shard.Resume{Round: r.number})
-	then(unreconciled, &shard.Resume{Round: r.number, BoundsPlain: !r.isV4, MarksBlocks: r.isV4})
+	then(unreconciled, &shard.Resume{Round: r.number, MarksBlocks: true})
 	return err
 }

@@ -33,6 +33,9 @@ func (r *Data) apply(c *Catalog) Verdict {
 	c.ingest(d, r.Block, r.Fields)
 	added := d.Blocks[len(d.Blocks)-1]
 	added.Vintage, added.HasIDs = r.vintage(), r.HasIDs
+	if r.Screened != nil && d.protection == nil { // so that it hears of the delete of a node whose view is stale too
+		d.protection = &protection{}
+	}
 	c.advanceSources(d, r.Batches)
 	c.KeyWindow = r.KeyWindow
 	c.commit(r.Dataset, d)
@@ -135,7 +138,7 @@ func (r *Compaction) apply(c *Catalog) Verdict {
 	vintage, sameEpoch := d.vintageOf(r.Inputs)
 	history, sameHistory := d.historyOf(r.Inputs)
 	switch {
-	case !sameEpoch || !sameHistory:
+	case !sameEpoch || !sameHistory || r.Renews != 0 && (len(r.Outputs) == 0 || r.Renews > c.history):
 		v.Outcome = Stale
 	case taken || live == 0:
 		// With no live input the shard may have left the read set as empty.
@@ -149,6 +152,9 @@ func (r *Compaction) apply(c *Catalog) Verdict {
 			c.addBlock(d, u, r.Stamp)
 			output := d.Blocks[len(d.Blocks)-1]
 			output.Vintage, output.History, output.HasIDs = vintage, history, hasIDs
+		}
+		if r.Renews != 0 {
+			d.Blocks[len(d.Blocks)-1].History = r.Renews
 		}
 		c.relistSummaries(d, r, inputs, d.Blocks[len(d.Blocks)-len(r.Outputs):])
 		if slices.ContainsFunc(d.Blocks[len(d.Blocks)-len(r.Outputs):], d.WhollyHidden) {

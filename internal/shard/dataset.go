@@ -30,6 +30,15 @@ type Upload struct {
 	Keys   block.KeyRange
 }
 
+// UploadOf describes a block, but for its name and its level.
+func UploadOf(b *block.Block) Upload {
+	headerBytes, _ := block.HeaderBytes(b.Data()) // it has been opened
+	return Upload{
+		Rows: uint32(b.Rows), Bytes: uint32(b.Bytes), HeaderBytes: uint32(headerBytes),
+		MinTime: logtypes.Time(b.MinTime), MaxTime: logtypes.Time(b.MaxTime), Series: uint32(b.Series), Keys: b.Keys,
+	}
+}
+
 // BlobsOf returns the names of some uploads.
 func BlobsOf(uploads []Upload) []BlobID {
 	blobs := make([]BlobID, len(uploads))
@@ -373,6 +382,9 @@ func nameBytes(fields []Field) (bytes int32) {
 func (d *Dataset) tidy(at logtypes.Position) {
 	if len(d.Blocks) == 0 {
 		d.Blocks = nil
+		if len(d.repeated()) > 0 {
+			d.changeProtection(func(p *protection) { p.repeated = nil })
+		}
 		if !d.keepsFields {
 			d.forgetFields()
 		}

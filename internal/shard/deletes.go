@@ -123,7 +123,7 @@ func (m *Machine) delete(r *Delete) Verdict {
 	if outcome := m.guard.Judge(r.Epoch, r.Call.Date); outcome != Applied && r.DropVersion == 0 && !outdated {
 		return void(outcome)
 	}
-	if m.isSuperseded(r) || m.mayBeRepeated(r) || r.Repeat && r.Before != m.guard.Epoch {
+	if m.isSuperseded(r) || m.mayBeRepeated(r) || r.Repeat && r.Before != m.guard.Epoch || c.lookup(r.Dataset).mayTakeRepeated(r) {
 		return void(Late)
 	}
 	needless, byTime := false, r.Before != 0 && !r.Repeat

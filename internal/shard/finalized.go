@@ -16,7 +16,12 @@ import (
 // Outcomes: Applied, OldVersion.
 type NoteFinalized struct{ Version version.Cluster }
 
-func (*NoteFinalized) apply(*Catalog) Verdict { return Verdict{} }
+func (r *NoteFinalized) apply(c *Catalog) Verdict {
+	if r.Version == version.V5 {
+		c.flagOlderBlocks()
+	}
+	return Verdict{}
+}
 
 func (r *NoteFinalized) code(c *codec.Codec) { c.Sections(versionSection(&r.Version)) }
 

@@ -76,7 +76,7 @@ func (k *ForgottenKeys) remember(r TimeRange, kept logtypes.Time, window time.Du
 func (k *ForgottenKeys) forget(horizon logtypes.Time) {
 	k.remembered = slices.DeleteFunc(k.remembered, func(group receiptGroup) bool {
 		if group.kept < horizon {
-			k.times.addAll(group.times)
+			k.times.AddAll(group.times)
 		}
 		return group.kept < horizon
 	})
@@ -87,7 +87,7 @@ func (k *ForgottenKeys) forget(horizon logtypes.Time) {
 
 // takeOver follows a handover, which starts the windows of the giver's receipts anew.
 func (k *ForgottenKeys) takeOver(giver ForgottenKeys, now logtypes.Time) {
-	k.times.addAll(giver.times)
+	k.times.AddAll(giver.times)
 	for _, group := range giver.remembered {
 		for _, r := range group.times {
 			k.remember(r, now, 0)
@@ -99,7 +99,7 @@ func (f *forgotten) addClaim(c *claim) {
 	if !c.Marked {
 		return
 	}
-	f.claimTimes.addAll(c.times)
+	f.claimTimes.AddAll(c.times)
 	f.lastClaim = max(f.lastClaim, c.At)
 	if c.Arrival != 0 {
 		f.lastArrival, f.timelessKept = max(f.lastArrival, c.Arrival), max(f.timelessKept, c.kept)
@@ -207,9 +207,9 @@ func (m *Machine) noteSurvivors(r *NoteSurvivors) Verdict {
 		return void(Stale)
 	}
 	f.epoch = r.Epoch
-	f.times.addAll(r.Times)
+	f.times.AddAll(r.Times)
 	if m.catalog.isHome(r.Dataset) && len(r.Times) > 0 {
-		f.claimTimes.addAll(r.Times)
+		f.claimTimes.AddAll(r.Times)
 		f.lastArrival, f.timelessKept = max(f.lastArrival, r.Times[len(r.Times)-1].Last), max(f.timelessKept, m.catalog.Time)
 	}
 	return Verdict{}

@@ -96,6 +96,9 @@ package shard
 //   - 54, in Delete, a replacement; Data; dataset, from version 5: Nothing, and the removal protects what it takes; the
 //     home's position and version by which samples were screened; the last delete and the recent removals. Those and
 //     NoteSamples (104) are laid out in `protection.go`.
+//   - 55, in Compaction; Delete; dataset, from version 5: The history of the last output; the times at which a repeat
+//     matches nothing; the events that senders have repeated since a rollback. Those, NoteRepeated (105) and
+//     ForgetRepeated (106) are laid out in `rollback_repeated.go`.
 //   - 60, in Configure, PutRule, PutDashboard, NoteCall: The bits of what the call sets (existence, partitions,
 //     retention, autoscale, erase_within, equal_requests, derived, weight; all for a drop, a rule or a dashboard), and
 //     how far a wait for calls without a key has moved its date.

@@ -106,7 +106,8 @@ func (r *Compaction) code(c *codec.Codec) {
 	codec.Number(c, &r.Stamp)
 	codeAscending(c, &r.Inputs)
 	codec.List(c, &r.Outputs, codeUpload)
-	c.Sections(listSection(&r.ListVersion), r.tombstonesSection())
+	c.Sections(listSection(&r.ListVersion), r.tombstonesSection(),
+		codec.Optional(tagRepeated, r.Renews != 0, func(c *codec.Codec) { codec.Number(c, &r.Renews) }))
 }
 
 func (r *Restamp) code(c *codec.Codec) {
@@ -135,6 +136,7 @@ func (r *Delete) code(c *codec.Codec) {
 			codec.Number(c, &r.Before)
 			codec.Signed(c, &r.Acknowledged)
 		}),
+		codec.Optional(tagRepeated, len(r.Unmatched) > 0, r.Unmatched.code),
 		codec.Optional(tagLineage, r.Repeat, func(c *codec.Codec) {
 			c.Flag(&r.Repeat)
 			codec.Number(c, &r.BeforeHistory)

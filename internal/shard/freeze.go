@@ -23,7 +23,7 @@ func (m *Machine) SnapshotBytes() int {
 		bytes += len(id.Name) + trail.bytes
 	}
 	for id, d := range m.catalog.datasets {
-		bytes += perDatasetState + len(id.Name) + d.Settings.textBytes() + d.summaryBytes() + perTombstone*len(d.Tombstones()) + d.sampleKeyBytes()
+		bytes += perDatasetState + len(id.Name) + d.Settings.textBytes() + d.summaryBytes() + perTombstone*len(d.Tombstones()) + d.protectionBytes()
 		for _, s := range d.Slices {
 			bytes += perSlice + perSliceItem*(len(s.Blocks)+len(s.Results))
 		}

@@ -75,6 +75,8 @@ var kinds = [256]kindInfo{
 	102: record[StripTombstones](logtypes.Reclaims),
 	103: record[EndTombstones](logtypes.Reclaims),
 	104: record[NoteSamples](logtypes.Adds),
+	105: record[NoteRepeated](logtypes.Adds),
+	106: record[ForgetRepeated](logtypes.Removes),
 
 	112: record[SaveSummary](logtypes.Adds),
 	113: record[CorrectSummaries](logtypes.Adds),
@@ -133,6 +135,7 @@ var kinds = [256]kindInfo{
 	234: question[AskFirstTry](),
 	235: question[AskFiledKeys](),
 	236: question[AskRecentRemovals](),
+	237: question[AskRepeated](),
 	240: question[AskSpread](),
 	178: question[rules.AskEnds](),
 	210: question[rules.AskSilences](),

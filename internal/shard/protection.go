@@ -22,6 +22,9 @@ const MaxSampleKeys = 4096
 type protection struct {
 	// lastDelete is the home's position of the latest delete here.
 	lastDelete logtypes.Position
+	// lastRepeat is the position here of the latest that was repeated by its positions. It and repeated are as in rollback_repeated.go.
+	lastRepeat logtypes.Position
+	repeated   []Repeated
 	// The home alone has this.
 	Removals
 }
@@ -47,7 +50,7 @@ type RecentRemoval struct {
 	Position logtypes.Position
 	Time     logtypes.Time
 	Bars     Bar
-	// Where and Meaning are set if it BarsMatching.
+	// Where and Meaning are set if it BarsMatching or BarsTables.
 	Where   string
 	Meaning Meaning
 }
@@ -63,7 +66,13 @@ const (
 	// BarsUnknown follows BarsMatching once the condition has had to be erased.
 	BarsUnknown
 	BarsAll
+	// BarsTables is that of a delete which was repeated by its positions, and so spares all later samples. During the replay period it bars
+	// a replacement that has a matching row, since that may be from before the delete. It loses its Where once that has had to be erased.
+	BarsTables
 )
+
+// BarsSamples reports whether it may bar any.
+func (b Bar) BarsSamples() bool { return b != BarsNone && b != BarsTables }
 
 // changeProtection gives change a copy, whose slices it must not change in place.
 func (d *Dataset) changeProtection(change func(*protection)) {
@@ -89,9 +98,19 @@ func (c *Catalog) protectDelete(d *Dataset, r *Delete) {
 	if !r.Protects && d.protection == nil {
 		return
 	}
-	d.changeProtection(func(p *protection) { p.lastDelete = max(p.lastDelete, cmp.Or(r.Origin, c.Position)) })
+	d.changeProtection(func(p *protection) {
+		p.lastDelete = max(p.lastDelete, cmp.Or(r.Origin, c.Position))
+		if r.Repeat {
+			p.lastRepeat = c.Position
+		}
+	})
 	switch {
-	case r.Origin != 0 || r.Repeat || !d.takesSamples(): // A repeat spares all that is saved since its rollback.
+	case r.Origin != 0:
+	case r.Repeat:
+		c.addRemoval(d, RecentRemoval{Bars: BarsTables, Where: r.Where, Meaning: r.Meaning}, r.Call.Latest)
+	case !d.takesSamples() && r.DropVersion != 0:
+		c.endRemovals(d, Always.To)
+	case !d.takesSamples():
 	case r.DropVersion != 0:
 		c.addRemoval(d, RecentRemoval{Bars: BarsNone}, r.Call.Latest)
 		d.changeProtection(func(p *protection) { p.TakesSamples, p.Keys = false, nil })
@@ -110,13 +129,15 @@ func (c *Catalog) protectReplacement(d *Dataset, r *Replacement) {
 		c.addRemoval(d, RecentRemoval{Bars: BarsAll}, r.Call.Latest)
 	case d.Span > 1: // The other shards' tombstones age only while the home finds that all shards serve.
 		c.addRemoval(d, RecentRemoval{Bars: BarsNone}, r.Call.Latest)
+	default:
+		c.endRemovals(d, Always.To)
 	}
 }
 
 // addRemoval goes by the call's arrival too, since the stamp may trail. One that takes all makes the earlier ones needless.
 func (c *Catalog) addRemoval(d *Dataset, r RecentRemoval, arrival logtypes.Time) {
 	r.Position, r.Time = c.Position, max(c.Time, arrival)
-	if r.Bars != BarsMatching {
+	if r.Where == "" {
 		c.endRemovals(d, Always.To)
 	}
 	d.changeProtection(func(p *protection) { p.Recent = append(slices.Clip(p.Recent), r) })
@@ -124,7 +145,7 @@ func (c *Catalog) addRemoval(d *Dataset, r RecentRemoval, arrival logtypes.Time)
 
 // ErasureDue returns when a removal's condition must leave the state, for the later steps to meet erase_within.
 func (d *Dataset) ErasureDue(r RecentRemoval) logtypes.Time {
-	if r.Bars != BarsMatching {
+	if r.Where == "" {
 		return Always.To
 	}
 	return r.Time.Add(d.Settings.ErasureBound() / 4)
@@ -135,9 +156,12 @@ func (c *Catalog) endRemovals(d *Dataset, before logtypes.Time) (changed bool) {
 	var kept []RecentRemoval
 	for _, r := range d.RecentRemovals() {
 		hasEnded, isDue := r.Time < before, d.ErasureDue(r) <= c.Time
-		if r.Bars == BarsMatching && (hasEnded || isDue) {
+		if r.Where != "" && (hasEnded || isDue) {
 			c.noteTextDropped()
-			r = RecentRemoval{Position: r.Position, Time: r.Time, Bars: BarsUnknown}
+			r.Where, r.Meaning = "", Meaning{}
+			if r.Bars == BarsMatching {
+				r.Bars = BarsUnknown
+			}
 		}
 		if !hasEnded {
 			kept = append(kept, r)
@@ -158,12 +182,33 @@ func (d *Dataset) removalBytes() (bytes uint64) {
 	return bytes
 }
 
-func (d *Dataset) sampleKeyBytes() int {
-	const perKey = 20
+// protectionBytes is about what the rest of it takes up.
+func (d *Dataset) protectionBytes() int {
+	const perKey, perRange = 20, 20
 	if d.protection == nil {
 		return 0
 	}
-	return perKey * len(d.protection.Keys)
+	bytes := perKey * len(d.protection.Keys)
+	for _, r := range d.protection.repeated {
+		bytes += perClaimed*len(r.Marks) + perRange*(len(r.Times)+len(r.Unlisted))
+	}
+	return bytes
+}
+
+// flagOlderBlocks follows the upgrade to cluster version 5. Until then, a block with only batches' marks left no tombstone.
+func (c *Catalog) flagOlderBlocks() {
+	lacksFlag := func(b *Block) bool { return !b.HasIDs && !b.IsSamples() }
+	for _, id := range c.DatasetsWith(func(d *Dataset) bool { return slices.ContainsFunc(d.Blocks, lacksFlag) }) {
+		d := c.datasets[id]
+		d.Blocks = slices.Clone(d.Blocks)
+		for i, b := range d.Blocks {
+			if lacksFlag(b) {
+				flagged := *b
+				flagged.HasIDs, d.Blocks[i] = true, &flagged
+			}
+		}
+		c.commit(id, d)
+	}
 }
 
 // Screened says that a block of samples has none that the home's Removals barred.
@@ -268,7 +313,7 @@ func (r *Removals) code(c *codec.Codec) {
 		codec.Number(c, &r.Position)
 		codec.Signed(c, &r.Time)
 		codec.Number(c, &r.Bars)
-		c.Require(r.Bars <= BarsAll)
+		c.Require(r.Bars <= BarsTables)
 		c.Text(&r.Where)
 		r.Meaning.code(c)
 	})

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/version"
+	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/test/fixture"
 )
 
@@ -77,4 +79,25 @@ func TestAnExpiryEndsNoDeletesProtection(t *testing.T) {
 	if kept := d.Tombstones(); len(d.Blocks) > 0 || len(kept) != 1 || kept[0].Blob != before.Blob || kept[0].Deleted != deleted {
 		t.Errorf("%d blocks are left, and these tombstones: %+v", len(d.Blocks), kept)
 	}
+}
+
+func TestStoredHistoryOfRepeatedEvents(t *testing.T) {
+	h, id := newStoredHistory(t), DatasetID{Tenant: 7, Name: "requests"}
+	home := h.layout.Home(id)
+	h.add(home, Applied, &Data{Dataset: id, Batches: []Batch{{}}, Block: h.upload(1, 0, time.Second), KeyWindow: window})
+
+	// WRI2. An earlier release's block may have batches' marks, and must leave a tombstone after the upgrade.
+	h.add(home, Applied, &NoteFinalized{Version: version.V5})
+	if !h.machines[home].catalog.lookup(id).Blocks[0].HasIDs {
+		t.Error("the block is not taken to have marks")
+	}
+
+	h.add(home, Applied, &NoteRepeated{Dataset: id, Seen: h.last, Marks: []block.Mark{{2}, {1}}, Times: TimeRange{3, 4}})
+	noted := h.last
+	h.pinState("repeated", home)
+	h.add(home, Stale, &Compaction{Dataset: id, Stamp: h.last, Inputs: []BlockID{1}, Outputs: []Upload{h.upload(2, 0, time.Second)}, Renews: 1})
+	h.add(home, Stale, &ForgetRepeated{id, noted - 1})
+	h.add(home, Applied, &ForgetRepeated{id, noted})
+	h.add(home, Late, &Delete{Dataset: id, Where: "x", Key: Key{1}, KeyWindow: window, Before: 1, Repeat: true, BeforeHistory: 1, Unmatched: TimeRanges{{5, 6}}, Protects: true})
+	fixture.Lines(t, "repeated.history", h.lines)
 }

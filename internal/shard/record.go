@@ -84,6 +84,8 @@ type Compaction struct {
 	ListVersion logtypes.Position
 	// Tombstones have the marks of the rows that recent deletes hide in the inputs: see tombstones.go. They need cluster version 4.
 	Tombstones []Upload
+	// Renews, unless zero, is the History of the last output: see rollback_repeated.go. It needs cluster version 5.
+	Renews uint64
 }
 
 // Restamp says that no delete up to Stamp hides any row of these blocks, which
@@ -138,6 +140,8 @@ type Delete struct {
 	// which differs between shards, and it is Late in any other epoch than Before: see rollback_lineage.go.
 	Repeat        bool
 	BeforeHistory uint64
+	// Unmatched has times at which no event matches that repeat: see Repeated.Unlisted. It needs cluster version 5.
+	Unmatched TimeRanges
 	// Acknowledged is only in stored records, which have Before without Repeat: see rollback_replay.go.
 	Acknowledged logtypes.Time
 	// UnlessResumed is only in stored records: see rollback_v1.go.

@@ -52,6 +52,7 @@ const (
 	tagTombstones         codec.Tag = 52
 	tagHorizon            codec.Tag = 53
 	tagProtection         codec.Tag = 54
+	tagRepeated           codec.Tag = 55
 	tagSets               codec.Tag = 60
 	tagConfirms           codec.Tag = 61
 	tagByDataset          codec.Tag = 70

@@ -54,7 +54,8 @@ func (s *TimeRanges) Add(r TimeRange, most int) {
 	*s = all
 }
 
-func (s *TimeRanges) addAll(other TimeRanges) {
+// AddAll puts another set in this one, and leaves at most MaxTimeRanges.
+func (s *TimeRanges) AddAll(other TimeRanges) {
 	for _, r := range other {
 		s.Add(r, MaxTimeRanges)
 	}

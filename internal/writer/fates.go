@@ -266,7 +266,7 @@ func (f *fateFinder) trustReceipts(ctx context.Context) error {
 		// After a rollback, a claim may be that of a batch which had left the event to a block that is lost.
 		hasReceipt := !row.hasID() && f.Own != nil || f.restsOnOwn(row) && ownHasAll || row.isUnmarked() && !guard.Active
 		switch {
-		case hasReceipt && row.removal <= expired:
+		case hasReceipt && row.removal <= expired && (row.hasID() || row.removal == expired || !f.Own.predatesRollback()): // Or else a lookup notes it.
 			row.settle(Kept)
 		case !row.hasID() && f.Own == nil && row.isTimeless: // Its request is saved, and nothing says when it arrived.
 			row.settle(Kept)

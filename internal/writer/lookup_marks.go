@@ -29,6 +29,7 @@ type markSearch struct {
 	sought int
 	// metUnmarked is set if a block that meets their times has rows without marks.
 	metUnmarked bool
+	earlier     earlierRows
 }
 
 type timedMark struct {
@@ -52,7 +53,12 @@ func (c *Client) lookForMarks(ctx context.Context, id shard.DatasetID, s *markSe
 	s.seekAliases()
 	slices.SortFunc(s.timed, func(a, b timedMark) int { return cmp.Compare(a.time, b.time) })
 	s.client, s.tenant, s.timed, s.found, s.sought = c, id.Tenant, slices.Compact(s.timed), map[block.Mark]sighting{}, distinct
-	return c.searchBlocks(ctx, id, s, likely...)
+	err := c.searchBlocks(ctx, id, s, likely...)
+	if err := c.noteRepeated(ctx, id, s.earlier.notes, s.times()); err != nil {
+		clear(s.found)
+		return err
+	}
+	return err
 }
 
 func (s *markSearch) times() shard.TimeRange {
@@ -208,6 +214,9 @@ func (s *markSearch) note(b storedBlock, marks []block.Mark, presences []presenc
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for i, m := range marks {
+		if presences[i] == visible {
+			s.earlier.add(b, m)
+		}
 		m = cmp.Or(s.idOf[m], m)
 		if presences[i] > s.found[m].presence {
 			s.found[m] = sighting{presences[i], b.shard, b.position}

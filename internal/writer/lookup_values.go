@@ -67,6 +67,7 @@ type valueSearch struct {
 	counts map[fingerprint]equalRows
 	// metMark is set if any row at those times has one of marks.
 	metMark bool
+	earlier earlierRows
 }
 
 // lookForValues takes at least one fingerprint.
@@ -82,7 +83,10 @@ func (c *Client) lookForValues(ctx context.Context, id shard.DatasetID, sought [
 		}
 	}
 	slices.Sort(s.exact)
-	return s, c.searchBlocks(ctx, id, s)
+	if err := c.searchBlocks(ctx, id, s); err != nil {
+		return nil, err
+	}
+	return s, c.noteRepeated(ctx, id, s.earlier.notes, s.times())
 }
 
 func (s *valueSearch) times() shard.TimeRange {
@@ -127,8 +131,13 @@ func (s *valueSearch) search(ctx context.Context, stored storedBlock) error {
 	}
 	return s.client.eachPicked(ctx, s.tenant, b, rows, func(rows []uint32, picked *block.Block, presences []presence) error {
 		prints, err := fingerprints(picked)
+		isRepeated := false
 		for i, p := range prints {
 			s.count(p, isMarked[rows[i]], presences[i])
+			isRepeated = isRepeated || isMarked[rows[i]] && presences[i] == visible
+		}
+		if isRepeated {
+			s.earlier.add(stored, s.marks...)
 		}
 		return err
 	})

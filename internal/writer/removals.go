@@ -20,6 +20,8 @@ type Holder struct {
 	claim shard.Claimant
 	// since is nil until it has been asked for.
 	since *shard.AskRemovals
+	// now is the position of that answer.
+	now logtypes.Position
 }
 
 // HolderOf returns nil if the key has no receipt.
@@ -31,12 +33,15 @@ func (c *Client) HolderOf(ctx context.Context, id shard.DatasetID, key shard.Key
 	return &Holder{Receipt: receipt}, nil
 }
 
-// IsUntouched reports whether nothing can have removed any of a holder's events.
+// predatesRollback reports whether a delete that a rollback has undone may yet be repeated on the holder's events. since must be set.
+func (h *Holder) predatesRollback() bool { return h.Position.History() != h.now.History() }
+
+// IsUntouched reports whether nothing can have removed any of a holder's events, and no repeat of a delete can.
 func (c *Client) IsUntouched(ctx context.Context, id shard.DatasetID, h *Holder) (bool, error) {
 	if _, err := c.askRemovals(ctx, id, idempotency.Date{}, []*Holder{h}); err != nil {
 		return false, err
 	}
-	return !h.since.MatchesAll && !h.since.Erased && len(h.since.Deletes) == 0 && h.since.Expired == shard.Interval{}, nil
+	return !h.predatesRollback() && !h.since.MatchesAll && !h.since.Erased && len(h.since.Deletes) == 0 && h.since.Expired == shard.Interval{}, nil
 }
 
 // askRemovals fills in each holder's since. It returns the time below which the dataset's retention keeps no event.
@@ -49,9 +54,9 @@ func (c *Client) askRemovals(ctx context.Context, id shard.DatasetID, try idempo
 	if home.Retention != 0 {
 		keptFrom = c.LogTime().Add(-home.Retention)
 	}
-	return keptFrom, ForEach(holders, func(_ int, h *Holder) error {
+	return keptFrom, ForEach(holders, func(_ int, h *Holder) (err error) {
 		h.since = &shard.AskRemovals{Dataset: id, After: h.Position, Drops: home.Drops, Retention: home.Retention, Claimed: h.claim.At}
-		_, err := shard.Ask(ctx, c.Log, h.Shard, h.since)
+		h.now, err = shard.Ask(ctx, c.Log, h.Shard, h.since)
 		return err
 	})
 }
@@ -106,8 +111,12 @@ func (f *fateFinder) weighRemovals(ctx context.Context) error {
 					return err
 				}
 			}
+			surest := surelyRemoved
+			if holder.now.History() != 0 { // The delete may be a repeat by positions, which spares some blocks.
+				surest = possiblyRemoved
+			}
 			for _, row := range rows {
-				row.removal = max(row.removal, matches[key][uint32(row.number)])
+				row.removal = max(row.removal, min(matches[key][uint32(row.number)], surest))
 			}
 		}
 	}

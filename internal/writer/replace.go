@@ -30,6 +30,9 @@ func (c *Client) Replace(ctx context.Context, id shard.DatasetID, b Block, calle
 		call.Date, b.isRepeat = call.Lapsed(), true
 	} else if err == nil {
 		b.frees, err = c.admitReplacement(ctx, id)
+		if err == nil {
+			err = c.screenTable(ctx, id, &b)
+		}
 	}
 	b.Batches, b.replaces = make([]shard.Batch, 1), &shard.Replacement{Call: call, Caller: caller, Fenced: true, NotesTable: true, Origin: b.Origin, Protects: c.Protects()}
 	f := fence{Client: c, id: id, call: call}
@@ -52,6 +55,42 @@ func (c *Client) Replace(ctx context.Context, id shard.DatasetID, b Block, calle
 		_, err = c.convergeThrough(ctx, id, s.Settings.Version) // later replacements may never let up
 	}
 	return saved, err
+}
+
+var errTableHasDeleted = apierr.New(apierr.Conflict, "the replacement may bring back rows of a delete that has been repeated since the rollback. "+
+	"Send it without the rows that match that delete, or if it came after the delete, send it again after 'shardlog recover --end-replays'")
+
+// screenTable keeps the replay of a replacement from undoing a later delete. Only one that names the epoch can be such a replay.
+func (c *Client) screenTable(ctx context.Context, id shard.DatasetID, b *Block) error {
+	if b.Epoch == 0 || !c.Protects() {
+		return nil
+	}
+	if guard, err := c.GuardOf(ctx, id); err != nil || !guard.Active {
+		return err
+	}
+	removals, _, err := c.recentRemovals(ctx, id)
+	if err != nil {
+		return err
+	}
+	return c.Planning(ctx, id.Tenant, func() error {
+		var repeats screen
+		for _, r := range removals.Recent {
+			if r.Bars != shard.BarsTables {
+				continue
+			}
+			if r.Where == "" {
+				return errTableHasDeleted
+			}
+			if err := repeats.add(shard.Predicate{Position: r.Position, Where: r.Where, Meaning: r.Meaning}); err != nil {
+				return err
+			}
+		}
+		rows, err := repeats.matches(ctx, b)
+		if len(rows) > 0 {
+			return errTableHasDeleted
+		}
+		return err
+	})
 }
 
 // replacementKind is part of the name under which a replacement's key is stored.

@@ -78,16 +78,22 @@ func (c *Client) screenSamples(ctx context.Context, id shard.DatasetID, b *Block
 	return nil, errCannotCheck(errors.New("the dataset's settings keep changing"))
 }
 
+// recentRemovals leaves out those whose key windows have ended.
+func (c *Client) recentRemovals(ctx context.Context, id shard.DatasetID) (shard.AskRecentRemovals, logtypes.Position, error) {
+	q := shard.AskRecentRemovals{Dataset: id, KeyWindow: c.KeyWindow}
+	at, err := shard.Ask(ctx, c.Log, c.Layout.Home(id), &q)
+	horizon := deleteHorizon(q.Horizon, c.KeyWindow)
+	q.Recent = slices.DeleteFunc(q.Recent, func(r shard.RecentRemoval) bool { return r.Time < horizon })
+	return q, at, err
+}
+
 // readSampleScreen keeps the criteria of an earlier screen, which may be nil.
 func (c *Client) readSampleScreen(ctx context.Context, id shard.DatasetID, earlier *sampleScreen) (_ *sampleScreen, err error) {
 	s := &sampleScreen{criteria: map[logtypes.Position]func() (*engine.Criterion, error){}}
-	s.Dataset, s.KeyWindow = id, c.KeyWindow
-	s.at, err = shard.Ask(ctx, c.Log, c.Layout.Home(id), &s.AskRecentRemovals)
+	s.AskRecentRemovals, s.at, err = c.recentRemovals(ctx, id)
 	if err != nil {
 		return nil, err
 	}
-	horizon := deleteHorizon(s.Horizon, c.KeyWindow)
-	s.Recent = slices.DeleteFunc(s.Recent, func(r shard.RecentRemoval) bool { return r.Time < horizon })
 	for _, r := range s.Recent {
 		if earlier != nil && earlier.criteria[r.Position] != nil {
 			s.criteria[r.Position] = earlier.criteria[r.Position]
@@ -146,8 +152,9 @@ func (c *Client) applyScreen(ctx context.Context, s *sampleScreen, b *Block) (he
 	var removals []shard.RecentRemoval
 	for _, r := range s.Recent {
 		held = heldAcross(b, r)
-		mayBar := b.Upload.MinTime <= r.Time && r.Bars != shard.BarsNone && !s.isUnderNewKeys(b, r)
+		mayBar := b.Upload.MinTime <= r.Time && r.Bars.BarsSamples() && !s.isUnderNewKeys(b, r)
 		switch {
+		case r.Bars == shard.BarsTables:
 		case held != nil && r.Bars != shard.BarsMatching:
 			return held, nil
 		case mayBar && r.Bars == shard.BarsUnknown:

@@ -1,7 +1,6 @@
 package writer
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -38,24 +37,38 @@ func deleteHorizon(ofKeys logtypes.Time, window time.Duration) logtypes.Time {
 // PutTombstones stores marks in blocks that have nothing else, for a record that is about to be appended.
 func (c *Client) PutTombstones(ctx context.Context, id shard.DatasetID, s logtypes.Shard, marks []block.Mark) (uploads []shard.Upload, _ error) {
 	marks = slices.Compact(marks) // The rows of a batch without ids share a mark, and many are neighbours.
-	slices.SortFunc(marks, func(a, b block.Mark) int { return bytes.Compare(a[:], b[:]) })
+	slices.SortFunc(marks, shard.CompareMarks)
 	for marks := range slices.Chunk(slices.Compact(marks), TombstoneMarks) {
 		data, err := block.OfMarks(marks)
 		if err != nil {
 			return nil, err
 		}
-		headerBytes, _ := block.HeaderBytes(data) // it has just been encoded
-		name, err := c.NewBlock(ctx, id, s, shard.CompactionLead)
+		opened, err := block.Open(data)
 		if err != nil {
 			return nil, err
 		}
-		uploads = append(uploads, shard.Upload{Blob: name, Rows: uint32(len(marks)), Bytes: uint32(len(data)), HeaderBytes: uint32(headerBytes)})
-		if err := c.Blobs.Put(ctx, name.Name(s), data); err != nil {
+		upload, err := c.putBlock(ctx, id, s, opened)
+		if err != nil {
 			c.DiscardRefused(ctx, s, err, shard.BlobsOf(uploads)...)
 			return nil, fmt.Errorf("storing the marks of deleted events: %w", err)
 		}
+		uploads = append(uploads, upload)
 	}
 	return uploads, nil
+}
+
+// putBlock stores a block for a Compaction or the like.
+func (c *Client) putBlock(ctx context.Context, id shard.DatasetID, s logtypes.Shard, b *block.Block) (upload shard.Upload, err error) {
+	upload = shard.UploadOf(b)
+	upload.Blob, err = c.NewBlock(ctx, id, s, shard.CompactionLead)
+	if err != nil {
+		return upload, err
+	}
+	err = c.Blobs.Put(ctx, upload.Blob.Name(s), b.Data())
+	if err != nil {
+		c.DiscardRefused(ctx, s, err, upload.Blob)
+	}
+	return upload, err
 }
 
 // StripTombstones swaps whole tombstones for their marks, and returns the position of its last record. It leaves those
