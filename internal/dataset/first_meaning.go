@@ -4,7 +4,6 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"strings"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
@@ -25,7 +24,7 @@ func errFirstMeaning(advice string) error {
 		"Nothing was deleted. Send the positions with a condition that says what it took: %s", advice)
 }
 
-var errFirstTypes = errFirstMeaning("cast the quoted constants beside its fields, as in coalesce(priority, '10'::numeric), and the fields beside ||")
+var errFirstTypes = errFirstMeaning("cast the quoted constants beside its fields, as in coalesce(priority, '10'::numeric)")
 
 // checkFirstMeaning is for a condition that was read with some qualified names resolved.
 func (c *Client) checkFirstMeaning(ctx context.Context, id shard.DatasetID, shards []logtypes.Shard, where string, qualified, resolved map[string]string,
@@ -68,13 +67,9 @@ func withAnswer(resolved map[string]string, questions []string, answer string) m
 	other := map[string]string{}
 	maps.Copy(other, resolved)
 	for _, q := range questions {
-		switch {
-		case answer == "":
+		other[q] = answer
+		if answer == "" {
 			delete(other, q)
-		case strings.HasPrefix(q, sql.ObjectQuestion):
-			other[q] = "object"
-		default:
-			other[q] = answer
 		}
 	}
 	return other

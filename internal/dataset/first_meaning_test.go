@@ -25,7 +25,7 @@ func TestARepeatByPositionsMeansTheSameWhicheverFieldsAreKnown(t *testing.T) {
 		save("later", shard.Field{Name: "priority", Types: shard.String})
 		for where, dependsOnFields := range map[string]bool{
 			"coalesce(priority, '10') < '2'": true, "coalesce(priority, '10'::numeric) < 2": false, "coalesce(priority, 10) < 2": false,
-			"coalesce(name, 'none') = 'ann'": false, `name || '{"a":1}' = '{"a":1}'`: true, `name::text || '{"a":1}' = '{"a":1}'`: false,
+			"coalesce(name, 'none') = 'ann'": false, "CASE WHEN name = 'ann' THEN priority ELSE '10' END < '2'": true,
 			own + "name = 'ann'": true, "name = 'ann'": false, `"` + own + `name" = 'ann'`: false, own + "status = 500": false,
 		} {
 			_, err := s.Delete(ctx, id, Deletion{Where: where, Force: true, Positions: positions})

@@ -25,6 +25,9 @@ func (n *Node) answer(ctx context.Context, b *batch) (receipt Receipt, err error
 		return n.replace(ctx, b)
 	}
 	defer func() {
+		if err == nil && receipt.Duplicate {
+			receipt, err = n.keepRepeated(ctx, b, receipt)
+		}
 		n.sequencer.end(b, receipt.Position != 0)
 		n.expectRetry(ctx, b, err)
 	}()

@@ -46,8 +46,11 @@ type NoteRepeated struct {
 
 func (r *NoteRepeated) apply(c *Catalog) Verdict {
 	d := c.lookup(r.Dataset)
-	if len(d.Blocks) == 0 || d.fieldsSince > r.Seen || d.protection != nil && d.protection.lastRepeat > r.Seen {
+	if d.fieldsSince > r.Seen || d.protection != nil && d.protection.lastRepeat > r.Seen {
 		return void(Stale)
+	}
+	if len(d.Blocks) == 0 { // An ordinary delete has taken them.
+		return Verdict{}
 	}
 	d.changeProtection(func(p *protection) {
 		p.repeated = slices.Clone(p.repeated)
@@ -57,7 +60,8 @@ func (r *NoteRepeated) apply(c *Catalog) Verdict {
 		now := &p.repeated[len(p.repeated)-1]
 		marks, times := slices.Concat(now.Marks, r.Marks), &now.Unlisted
 		slices.SortFunc(marks, CompareMarks)
-		if marks = slices.Compact(marks); len(marks) <= MaxRepeatedMarks {
+		marks = slices.Compact(marks)
+		if len(marks) <= MaxRepeatedMarks {
 			now.Marks, now.Noted, times = marks, c.Position, &now.Times
 		}
 		*times = slices.Clone(*times)

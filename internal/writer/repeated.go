@@ -62,6 +62,36 @@ func (c *Client) noteRepeated(ctx context.Context, id shard.DatasetID, notes map
 	})
 }
 
+// NoteRepeatedBatch must precede the word to a sender that its batch, whose rows have a mark, was saved at a receipt's
+// position. It calls parse only if there has been a rollback since.
+func (c *Client) NoteRepeatedBatch(ctx context.Context, id shard.DatasetID, first shard.Receipt, mark block.Mark, parse func() (*Block, error)) error {
+	if !c.Protects() {
+		return nil
+	}
+	// Any shard knows whether there has been one. The key's has just answered, and the batch's may be down.
+	var guard shard.AskGuard
+	q := shard.AskMetadata{Dataset: id}
+	now, err := shard.Ask(ctx, c.Log, c.GuessShard(id, first.Key), &guard)
+	if err == nil && guard.Epoch != 0 {
+		now, err = shard.Ask(ctx, c.Log, first.Shard, &q)
+	}
+	if err != nil {
+		return errCannotCheck(err)
+	}
+	if q.Blocks == 0 || now.History() == first.Position.History() {
+		return nil
+	}
+	b, err := parse()
+	if err != nil {
+		return err
+	}
+	times := b.Upload.Times()
+	if slices.ContainsFunc(b.Arrivals, shard.TimeRanges{times}.Has) { // Some events may have had another arrival for their time.
+		times.First = 0
+	}
+	return c.noteRepeated(ctx, id, map[logtypes.Shard]*shard.NoteRepeated{first.Shard: {Seen: now, Marks: []block.Mark{mark}}}, times)
+}
+
 // SpareRepeated must precede a delete's repeat in a shard. It moves the rows that senders have repeated out of its
 // reach. It returns the times of those that it can't tell, if they were repeated in a history or later.
 func (c *Client) SpareRepeated(ctx context.Context, id shard.DatasetID, s logtypes.Shard, history uint64) (unlisted shard.TimeRanges, _ error) {

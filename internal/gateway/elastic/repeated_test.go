@@ -2,6 +2,7 @@ package elastic
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -78,7 +79,8 @@ func (d lostDelete) wantVisible(want ...int) {
 			}
 		}
 	}
-	if slices.Sort(got); !slices.Equal(got, want) {
+	slices.Sort(got)
+	if !slices.Equal(got, want) {
 		d.t.Errorf("%d events are visible, want %v: %v", len(got), want[:min(len(want), 20)], got[:min(len(got), 20)])
 	}
 }
@@ -92,19 +94,28 @@ func TestARepeatedDeleteSparesJustTheEventsThatWereResentSinceItsRollback(t *tes
 				f.send(node, timedDocuments(between(n, n+4)...)+timedDocuments(bound+n))
 				f.send(node, timedLines(20+n, 21+n))
 			}
+			keyed := func(node *ledger, n int) bool {
+				r := ingest.Request{Dataset: "d", Key: fmt.Sprint(n), Body: strings.NewReader(timedSource(n))}
+				return orPanic(node.Ingest(f.arrive(), ingest.Tenant{ID: 1}, r)).Duplicate
+			}
+			keyed(node, 40)
+			keyed(node, 41)
 			f.serve(age)
 			d := f.loseDelete(node, func() {})
 			d.endReplays()
 			f.send(d.node, timedDocuments(1, 6, 7, 50))
 			f.send(d.node, timedLines(24, 25))
+			if !keyed(d.node, 41) {
+				t.Error("the batch was saved again")
+			}
 			for range 2 {
 				orPanic(0, d.repeat())
-				d.wantVisible(1, 6, 7, 24, 25, 50, bound, bound+4, bound+8, bound+12)
+				d.wantVisible(1, 6, 7, 24, 25, 41, 50, bound, bound+4, bound+8, bound+12)
 			}
 			// What the repeat has taken is not brought back along with a resent neighbour.
 			f.wantDoubted(d.node, timedDocuments(2, bound), 2)
 			orPanic(0, d.repeat())
-			d.wantVisible(1, 6, 7, 24, 25, 50, bound, bound+4, bound+8, bound+12)
+			d.wantVisible(1, 6, 7, 24, 25, 41, 50, bound, bound+4, bound+8, bound+12)
 		})
 	}
 }
