@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
 	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/dataset"
@@ -29,9 +30,26 @@ func (a *afterALoss) expectListed(id shard.DatasetID, want int) {
 func (a *afterALoss) acceptLoss(logs *logtest.Log, under version.Cluster, lose func()) {
 	last := a.append(a.lost, &shard.Release{})
 	lose()
+	a.must(cmp.Or(logs.Lose(a.lost, last), a.reconcile(under)))
+}
+
+func (a *afterALoss) reconcile(under version.Cluster) error {
 	cluster := clusterOf(a.writer)
-	cluster.ClusterVersion = func() version.Cluster { return under }
-	a.must(cmp.Or(logs.Lose(a.lost, last), cluster.Reconcile(a.Context())))
+	if under == version.V3 {
+		cluster.Log = beforeVersion4{cluster.Log}
+	}
+	return cluster.Reconcile(a.Context())
+}
+
+// beforeVersion4 takes a round's records as a release of that time wrote them, whose holds wait for an operator.
+type beforeVersion4 struct{ log.Log }
+
+func (l beforeVersion4) Append(ctx context.Context, to logtypes.Shard, encoded []byte) (log.Appended, error) {
+	if hold, isHold := must(shard.Decode(encoded)).(*shard.HoldOrphans); isHold {
+		hold.Expires = false
+		encoded = shard.Encode(hold)
+	}
+	return l.Log.Append(ctx, to, encoded)
 }
 
 // neighbour makes another tenant's dataset in the same home, which has given up nothing.

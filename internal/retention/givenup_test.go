@@ -63,7 +63,7 @@ func (a *afterALoss) loseBlocks() (young, old string) {
 	last := a.append(a.lost, &shard.Release{})
 	young, _ = a.upload(a.lost, time.Hour)
 	old, _ = a.upload(a.lost, 240*time.Hour)
-	a.must(cmp.Or(a.logs.Lose(a.lost, last), clusterOf(a.writer).Reconcile(a.Context())))
+	a.must(cmp.Or(a.logs.Lose(a.lost, last), a.reconcile(a.writer.ClusterVersion())))
 	return young, old
 }
 
