@@ -151,11 +151,13 @@ func (m *Machine) claim(r *Claim) Verdict {
 		return void(Stale)
 	}
 	horizon := m.horizon(mem, r.KeyWindow)
+	// An event without a time is new once its claim has had its window, unless its row has just been deleted.
+	mayBeDeleted := mem.forgotten.timelessKept != 0 && m.catalog.lookup(r.Dataset).hasJustRemoved(horizon)
 	var rivals, lookups []Conflict
 	for i, b := range r.Batches {
 		if mem.claims.hasRival(&b) {
 			rivals = append(rivals, Conflict{Batch: uint32(i), Clash: Claimed})
-		} else if b.Marked && mem.forgotten.mayHaveHadClaim(&b, horizon) {
+		} else if b.Marked && (mem.forgotten.mayHaveHadClaim(&b, horizon) || b.Arrival != 0 && mayBeDeleted) {
 			lookups = append(lookups, Conflict{Batch: uint32(i), Clash: Forgotten})
 		}
 	}

@@ -53,7 +53,7 @@ func replayChecked(c *Catalog, id DatasetID, e logtypes.Entry) error {
 // rowChangers lists the functions that may assign to a dataset's Blocks, Deletes or Expiry, or add or remove blocks
 // without a report. Each of them reports its effect (effects.go), or leaves the visible rows as they are.
 var rowChangers = []string{
-	"Catalog.addBlock", "Catalog.addDelete", "Catalog.ingest", "Catalog.removeBlocks", "Catalog.removeListed", "Catalog.setExpiry",
+	"Catalog.addBlock", "Catalog.addDelete", "Catalog.flagOlderBlocks", "Catalog.ingest", "Catalog.removeBlocks", "Catalog.removeListed", "Catalog.setExpiry",
 	"Compaction.apply", "Restamp.apply", "Searched.apply", "Dataset.retireDeletes", "Dataset.tidy",
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/codec"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/idempotency"
 )
 
 // Samples have no marks, and so no tombstones. A removal's condition and its time stand for them instead. The home
@@ -25,7 +26,8 @@ type protection struct {
 	// lastRepeat is the position here of the latest that was repeated by its positions. It and repeated are as in rollback_repeated.go.
 	lastRepeat logtypes.Position
 	repeated   []Repeated
-	// The home alone has this.
+	// The home alone has the rest. removed is the start of the key window of the latest delete or replacement.
+	removed logtypes.Time
 	Removals
 }
 
@@ -100,6 +102,10 @@ func (c *Catalog) protectDelete(d *Dataset, r *Delete) {
 	}
 	d.changeProtection(func(p *protection) {
 		p.lastDelete = max(p.lastDelete, cmp.Or(r.Origin, c.Position))
+		p.removed = c.windowOf(&r.Call)
+		if r.DropVersion != 0 {
+			p.removed = 0
+		}
 		if r.Repeat {
 			p.lastRepeat = c.Position
 		}
@@ -123,8 +129,11 @@ func (c *Catalog) protectDelete(d *Dataset, r *Delete) {
 
 // protectReplacement comes before the replacement has taken any block.
 func (c *Catalog) protectReplacement(d *Dataset, r *Replacement) {
+	if !r.Protects && d.protection == nil {
+		return
+	}
+	d.changeProtection(func(p *protection) { p.removed = c.windowOf(&r.Call) })
 	switch {
-	case !r.Protects && d.protection == nil:
 	case d.takesSamples():
 		c.addRemoval(d, RecentRemoval{Bars: BarsAll}, r.Call.Latest)
 	case d.Span > 1: // The other shards' tombstones age only while the home finds that all shards serve.
@@ -132,6 +141,16 @@ func (c *Catalog) protectReplacement(d *Dataset, r *Replacement) {
 	default:
 		c.endRemovals(d, Always.To)
 	}
+}
+
+// windowOf returns when the key window of a removal starts, with the margin that its tombstones have.
+func (c *Catalog) windowOf(call *Call) logtypes.Time {
+	return idempotency.Date{Earliest: c.Time, Life: call.Life}.WindowStart(c.Time)
+}
+
+// hasJustRemoved reports, in the home, whether a delete or a replacement is within its key window.
+func (d *Dataset) hasJustRemoved(horizon logtypes.Time) bool {
+	return d.protection != nil && d.protection.removed != 0 && d.protection.removed >= horizon
 }
 
 // addRemoval goes by the call's arrival too, since the stamp may trail. One that takes all makes the earlier ones needless.
@@ -280,12 +299,15 @@ type AskRecentRemovals struct {
 	// Version is as in Screened, and Horizon as in AskForgotten.
 	Version uint64
 	Horizon logtypes.Time
+	// HasJustRemoved is set within the key window of any delete or replacement, also of other events.
+	HasJustRemoved bool
 }
 
 func (q *AskRecentRemovals) answer(m *Machine) {
 	d := m.catalog.lookup(q.Dataset)
 	q.Removals, q.Version = cmp.Or(d.protection, &protection{}).Removals, d.Settings.Version
 	q.Horizon = m.horizon(cmp.Or(m.memories[q.Dataset], &memory{}), q.KeyWindow)
+	q.HasJustRemoved = d.hasJustRemoved(q.Horizon)
 }
 
 func (q *AskRecentRemovals) ask(c *codec.Codec) {
@@ -297,6 +319,7 @@ func (q *AskRecentRemovals) reply(c *codec.Codec) {
 	q.Removals.code(c)
 	codec.Number(c, &q.Version)
 	codec.Signed(c, &q.Horizon)
+	c.Flag(&q.HasJustRemoved)
 }
 
 func (r *NoteSamples) code(c *codec.Codec) {
@@ -327,6 +350,7 @@ func (d *Dataset) protectionSection() codec.Section {
 	return codec.Optional(tagProtection, d.protection != nil, func(c *codec.Codec) {
 		p := codec.Pointee(c, &d.protection)
 		codec.Number(c, &p.lastDelete)
+		codec.Signed(c, &p.removed)
 		p.Removals.code(c)
 	})
 }

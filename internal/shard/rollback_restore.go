@@ -153,6 +153,9 @@ func (m *Machine) Rewind(now, witnessed logtypes.Time, all []*Machine) {
 			back(&rewound.Deleted)
 			d.Tombstones()[i] = &rewound
 		}
+		if d.protection != nil {
+			back(&d.protection.removed)
+		}
 		for i := range d.RecentRemovals() {
 			back(&d.RecentRemovals()[i].Time)
 		}

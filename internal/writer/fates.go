@@ -176,7 +176,7 @@ func anyRow(*repeatedRow) bool { return true }
 
 // find gives every open row its fate. The cheap steps come first.
 func (f *fateFinder) find(ctx context.Context) error {
-	steps := [...]func(context.Context) error{f.findByMarks, f.weighRemovals, f.trustReceipts, f.findTimeless, f.findByValues}
+	steps := [...]func(context.Context) error{f.findByMarks, f.weighRemovals, f.trustReceipts, f.findTimeless, f.findDeleted, f.findByValues}
 	for _, step := range steps {
 		if len(f.openRows(anyRow)) == 0 {
 			break
@@ -297,6 +297,20 @@ func (f *fateFinder) findTimeless(ctx context.Context) error {
 		search.timeless = append(search.timeless, row.id)
 	}
 	return f.settleByMarks(ctx, &search, rows)
+}
+
+// findDeleted looks for the events with ids that had no time among the rows that have just been deleted, whenever those arrived.
+func (f *fateFinder) findDeleted(ctx context.Context) error {
+	rows := f.openRows(func(r *repeatedRow) bool { return r.hasID() && r.isTimeless })
+	ids := make([]block.Mark, len(rows))
+	for i, row := range rows {
+		ids[i] = row.id
+	}
+	search, err := f.searchForDeleted(ctx, f.id, ids)
+	if err != nil || len(search.timeless) == 0 {
+		return err
+	}
+	return f.settleByMarks(ctx, search, rows)
 }
 
 // findByValues looks for the rows that may have been saved without a mark of their own.

@@ -165,32 +165,48 @@ func (c *Client) lookForEvents(ctx context.Context, id shard.DatasetID, b *Block
 		return nil, err
 	}
 	search := markSearch{arrivals: forgottenArrivals(home)}
+	var timeless []block.Mark
 	err = b.eachMark(func(m timedMark, isTimeless bool) {
 		switch {
 		case slices.Contains(b.Marks, m.mark):
-		case isTimeless && home.LastArrival != 0:
-			search.timeless = append(search.timeless, m.mark)
-		case !isTimeless && home.ClaimTimes.Has(m.time):
+		case isTimeless:
+			timeless = append(timeless, m.mark)
+		case home.ClaimTimes.Has(m.time):
 			search.timed = append(search.timed, m)
 		}
 	})
+	if err != nil {
+		return nil, err
+	}
+	if home.LastArrival != 0 {
+		search.timeless = slices.Clone(timeless)
+	}
 	search.addAliasesOf(b, doubted)
-	sought := len(search.timed) + len(search.timeless)
-	if err != nil || sought == 0 {
+	if sought := len(search.timed) + len(search.timeless); sought > 0 {
+		// The fence must not stop this block, unless a part of its own claim is forgotten too.
+		needed := min(home.LastClaim, lastClaim-1)
+		if err := c.fenceClaims(ctx, id, home.Epoch, needed, max(needed, min(home.FenceAhead, record.Marks.Claimed-1))); err != nil {
+			return nil, errCannotCheck(err)
+		}
+		if err := c.lookForMarks(ctx, id, &search, sought); err != nil {
+			return nil, err
+		}
+	}
+	deleted, err := c.searchForDeleted(ctx, id, timeless)
+	if err != nil {
 		return nil, err
 	}
-	// The fence must not stop this block, unless a part of its own claim is forgotten too.
-	needed := min(home.LastClaim, lastClaim-1)
-	if err := c.fenceClaims(ctx, id, home.Epoch, needed, max(needed, min(home.FenceAhead, record.Marks.Claimed-1))); err != nil {
-		return nil, errCannotCheck(err)
-	}
-	if err := c.lookForMarks(ctx, id, &search, sought); err != nil {
+	deleted.aliases = search.aliases
+	if err := c.lookForMarks(ctx, id, deleted, len(deleted.timeless)); err != nil {
 		return nil, err
+	}
+	isFound := func(e shard.EventID) bool {
+		return search.found[e].presence != absent || deleted.found[e].presence != absent
 	}
 	var conflicts []shard.Conflict
 	for _, i := range doubted {
 		record.Batches[i].Mark.Conclusive = record.Batches[i].Mark.Conclusive && !search.metUnmarked
-		if len(search.found) > 0 && slices.ContainsFunc(b.Claims[i].Events, func(e shard.EventID) bool { return search.found[e].presence != absent }) {
+		if len(search.found)+len(deleted.found) > 0 && slices.ContainsFunc(b.Claims[i].Events, isFound) {
 			conflicts = append(conflicts, shard.Conflict{Batch: i, Clash: shard.Claimed})
 		}
 	}

@@ -185,6 +185,13 @@ func (b storedBlock) mayHideRows() bool {
 	return len(b.in.DeletesFor(b.Block)) > 0 || b.in.ExpiredIn(b.Block)
 }
 
+// mayHaveJustDeleted reports whether any row can be justDeleted. The block's vector may show that a delete takes none.
+func (b storedBlock) mayHaveJustDeleted() bool {
+	return b.tombstone != nil || slices.ContainsFunc(b.in.DeletesFor(b.Block), func(d shard.Predicate) bool {
+		return d.Time >= b.horizon && (d.Ticket() > b.SearchedThrough() || d.Ticket() <= b.Vector.Latest)
+	})
+}
+
 // eachPicked reads some ascending rows of a block, a part at a time. visit gets the part's
 // rows, a block of just those, and the presence of each.
 func (c *Client) eachPicked(ctx context.Context, tenant shard.TenantID, b *openBlock, rows []uint32, visit func([]uint32, *block.Block, []presence) error) error {

@@ -19,6 +19,8 @@ type markSearch struct {
 	timeless []block.Mark
 	arrivals shard.TimeRange
 	aliases
+	// onlyDeleted passes over visible rows.
+	onlyDeleted bool
 
 	client *Client
 	tenant shard.TenantID
@@ -59,6 +61,23 @@ func (c *Client) lookForMarks(ctx context.Context, id shard.DatasetID, s *markSe
 		return err
 	}
 	return err
+}
+
+// searchForDeleted returns the search that shows which of some ids of events without a time have just been deleted, whenever they
+// arrived. It seeks nothing unless the dataset has had a delete or a replacement within the key window.
+func (c *Client) searchForDeleted(ctx context.Context, id shard.DatasetID, timeless []block.Mark) (*markSearch, error) {
+	s := &markSearch{arrivals: shard.AllTimes, onlyDeleted: true}
+	if len(timeless) == 0 || !c.Protects() {
+		return s, nil
+	}
+	home, _, err := c.recentRemovals(ctx, id)
+	if err != nil {
+		return nil, errCannotCheck(err)
+	}
+	if home.HasJustRemoved {
+		s.timeless = timeless
+	}
+	return s, nil
 }
 
 func (s *markSearch) times() shard.TimeRange {
@@ -130,7 +149,7 @@ func (s *markSearch) plan(b storedBlock) func(context.Context) error {
 	if s.arrivals.First <= times.Last && times.First <= s.arrivals.Last {
 		sought.timeless = s.timeless
 	}
-	if sought.isEmpty() || s.isDone() {
+	if sought.isEmpty() || s.onlyDeleted && !b.mayHaveJustDeleted() || s.isDone() {
 		return nil
 	}
 	known := s.client.filters.get(b)
@@ -214,6 +233,9 @@ func (s *markSearch) note(b storedBlock, marks []block.Mark, presences []presenc
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for i, m := range marks {
+		if presences[i] == visible && s.onlyDeleted {
+			continue
+		}
 		if presences[i] == visible {
 			s.earlier.add(b, m)
 		}

@@ -266,3 +266,26 @@ func TestADeletedDocumentStaysDeletedThoughItHasExpiredSince(t *testing.T) {
 		f.wantDoubted(node, timedDocuments(1, 100), 1)
 	})
 }
+
+// WRI2. Their claims have had their window, so the document that is still there counts again.
+func TestADeletedDocumentWithoutATimeStaysDeletedHoweverLongAgoItWasSaved(t *testing.T) {
+	for _, isErased := range []bool{false, true} {
+		withNode(t, func(f *fleet, node *ledger) {
+			f.send(node, documents(1, 2))
+			f.serve(3 * time.Hour)
+			f.deleteWhere(node, "id = 1")
+			if isErased {
+				f.erase(hasID(1))
+			}
+			f.serve(50 * time.Minute)
+			rows := len(f.rows())
+			f.wantDoubted(node, documents(1), 1)
+			f.wantDoubted(node, documents(1, 2, 3), 1)
+			if added := len(f.rows()) - rows; added != 2 {
+				t.Errorf("%d rows were added", added)
+			}
+			f.serve(20 * time.Minute)
+			f.wantDoubted(node, documents(4, 1))
+		})
+	}
+}
