@@ -439,7 +439,7 @@ func (t *task) merge(ctx context.Context, j plan.Job, opened []*block.Block, dec
 	if visible != 0 {
 		return nil, nil, nil, fmt.Errorf("the merge is off by %d rows", visible)
 	}
-	return outputs, cuts, deleted, nil
+	return outputs, cuts, deleted, checkMarks(inputs, outputs)
 }
 
 // partRows is the most rows of one block that fit in memory at once.

@@ -48,3 +48,27 @@ func TestHugeBlockIsRewrittenInParts(t *testing.T) {
 		t.Errorf("kept %v", got)
 	}
 }
+
+func TestAMergeThatLosesAMarkIsNotTrusted(t *testing.T) {
+	blockOf := func(rows, marked int) *block.Block {
+		var b block.Builder
+		for row := range rows {
+			b.EndRow(int64(row))
+			if row < marked {
+				b.AddMark(row, block.Mark{byte(row)})
+			}
+		}
+		data, _ := b.Encode(block.Fast)
+		opened, err := block.Open(data)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return opened
+	}
+	inputs := []block.MergeInput{{Block: blockOf(4, 4), Drop: []uint64{0b1}}, {Block: blockOf(4, 2), Drop: []uint64{0b1001}}, {Block: blockOf(2, 1)}}
+	for marked := 4; marked <= 6; marked++ {
+		if err := checkMarks(inputs, []*block.Block{blockOf(7, marked)}); (err == nil) != (marked == 5) {
+			t.Errorf("with %d marks in the output: %v", marked, err)
+		}
+	}
+}

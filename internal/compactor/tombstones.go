@@ -3,6 +3,7 @@ package compactor
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -48,6 +49,34 @@ func (t *task) deletedMarks(ctx context.Context, listed []*shard.Block, inputs [
 		}
 	}
 	return marks, nil
+}
+
+// checkMarks fails unless a merge has kept the mark of each row that it has kept. An event whose mark is lost would count twice.
+func checkMarks(inputs []block.MergeInput, outputs []*block.Block) error {
+	missing := 0
+	for _, in := range inputs {
+		marked, dropped := in.Block.MarkedRows(), engine.RowSet(in.Drop).Count()
+		missing += marked
+		if marked == in.Block.Rows {
+			missing -= dropped
+		} else if dropped > 0 {
+			err := in.Block.EachMark(in.Block.All(), in.Block.Get, func(row int, _ block.Mark) {
+				if hasRow(in.Drop, row) {
+					missing--
+				}
+			})
+			if err != nil {
+				return err
+			}
+		}
+	}
+	for _, b := range outputs {
+		missing -= b.MarkedRows()
+	}
+	if missing != 0 {
+		return fmt.Errorf("the merge is off by %d marks", missing)
+	}
+	return nil
 }
 
 func hasRow(rows engine.RowSet, row int) bool {

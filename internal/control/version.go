@@ -28,6 +28,14 @@ func (v *View) versions() (active, recorded version.Cluster) {
 	return active, recorded
 }
 
+// isSureOfVersion is false for a state that was borrowed from a cluster which this build is too new to join.
+func (v *View) isSureOfVersion() bool {
+	active, recorded := v.versions()
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	return active == recorded || v.everConfirmed
+}
+
 // RecordVersion keeps the control log at the active version until ctx ends, so that this never
 // falls, whichever node or build reads it. It looks every period, and calls raised after each record.
 func (a *Admin) RecordVersion(ctx context.Context, period time.Duration, raised func(context.Context, version.Cluster)) {

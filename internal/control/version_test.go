@@ -3,12 +3,15 @@ package control
 import (
 	"cmp"
 	"context"
+	"log/slog"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
 	"github.com/lanternwatch/shardlog/internal/base/version"
+	"github.com/lanternwatch/shardlog/internal/log"
 )
 
 // recordVersion runs RecordVersion for a while, and returns what it has raised the log to.
@@ -56,4 +59,30 @@ func TestAVersionThatAFullStopHasSkippedIsRecorded(t *testing.T) {
 			t.Errorf("the log has version %d, and was raised to %v", recorded, raised)
 		}
 	})
+}
+
+// OPE4.
+func TestAVersionIsNotTakenFromTheStateOfAClusterThatThisBuildCannotJoin(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		_, n := newLeapingCluster(t, version.V3)
+		lent, err := n.view.Copy()
+		wantCode(t, err, "")
+		v := NewView(refusingLog{}, founders, slog.New(slog.DiscardHandler))
+		v.FoundedAt = version.V3
+		v.BorrowFrom(true, func(context.Context, logtypes.Position) []Copy { return []Copy{lent} })
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		v.Run(ctx, Watchers{Version: []func(version.Cluster){func(told version.Cluster) { t.Errorf("its folder would get version %d", told) }}})
+		wantCode(t, v.Ready(), "")
+	})
+}
+
+type refusingLog struct{ log.Log }
+
+func (refusingLog) Inspect(context.Context, logtypes.Shard, []byte) ([]byte, logtypes.Position, error) {
+	return nil, 0, log.ErrUnavailable
+}
+
+func (refusingLog) Read(context.Context, logtypes.Shard, logtypes.Position, int) (log.Page, error) {
+	return log.Page{}, log.ErrUnavailable
 }

@@ -111,7 +111,7 @@ func (v *View) Run(ctx context.Context, watchers Watchers) {
 	var toldList MemberList
 	var toldVersion version.Cluster
 	tell := func() {
-		if active := v.ClusterVersion(); active > toldVersion {
+		if active := v.ClusterVersion(); active > toldVersion && v.isSureOfVersion() {
 			toldVersion = active
 			for _, watch := range watchers.Version {
 				watch(active)

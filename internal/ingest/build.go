@@ -73,15 +73,15 @@ func (n *Node) build(ctx context.Context, batches []*batch) (*writer.Block, erro
 	if err := n.parseAll(events, batches, work, &marks); err != nil {
 		return nil, err
 	}
-	limits := n.cfg.Limits(first.tenant.ID)
-	if err := limits.Check(quota.ValueBytes, int64(events.LongestText(int(limits.Get(quota.ValueBytes))))); err != nil && !first.isRepeat {
-		return nil, err
-	}
 	if marks.leftOut != nil {
 		if len(batches) > 1 {
 			return nil, errSharedEvents
 		}
 		events.DropRows(marks.leftOut)
+	}
+	limits := n.cfg.Limits(first.tenant.ID)
+	if err := limits.Check(quota.ValueBytes, int64(events.LongestText(int(limits.Get(quota.ValueBytes))))); err != nil && !first.isRepeat {
+		return nil, err
 	}
 	if len(batches) == 1 && !first.mayHashAgain() && first.identity.isZero() {
 		first.sent.free()

@@ -95,10 +95,12 @@ func (n *Node) answerIfForgotten(ctx context.Context, b *batch, refusal error) (
 		return answerConflict(shard.Conflict{Clash: shard.Expired}, b)
 	}
 	if b.Mark.Timed && !b.fromPeer { // whose own node asks
-		if found, err := n.findByMark(ctx, b); err != nil {
+		found, err := n.findByMark(ctx, b)
+		if err != nil {
 			return Receipt{}, err
-		} else if found.Position != 0 {
-			return b.answerBy(found, true)
+		}
+		if found.Position != 0 {
+			return n.answerFound(ctx, b, found)
 		}
 	}
 	return n.answerIfAllRepeats(ctx, b, refusal)
@@ -118,6 +120,18 @@ func (n *Node) findByMark(ctx context.Context, b *batch) (shard.Receipt, error) 
 		return shard.Receipt{}, err
 	}
 	return n.datasets.FindTraces(ctx, b.dataset, b.Key, b.mark(), traces)
+}
+
+// answerFound asks for the receipt again, since the rows may be those of a racing try with another selection.
+func (n *Node) answerFound(ctx context.Context, b *batch, found shard.Receipt) (Receipt, error) {
+	first, known, err := n.datasets.Receipt(ctx, b.dataset, b.Key)
+	if err != nil {
+		return Receipt{}, err
+	}
+	if known {
+		return b.answerBy(first, first.IsOf(b.Content, b.Tail))
+	}
+	return b.answerBy(found, true)
 }
 
 // answerLate saves nothing. Other content is no proof of a mistake, since the key may have been forgotten and used again meanwhile.

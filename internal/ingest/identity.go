@@ -196,8 +196,14 @@ func (n *Node) answerIfAllRepeats(ctx context.Context, b *batch, refusal error) 
 	if !b.allHaveIDs() || !apierr.Is(refusal, apierr.QuotaExceeded) {
 		return Receipt{}, refusal
 	}
-	if err := n.findSavedEvents(ctx, b); err != nil || !b.isAllRepeats() {
-		return Receipt{}, cmp.Or(err, refusal)
+	if err := n.findSavedEvents(ctx, b); err != nil {
+		return Receipt{}, err
+	}
+	if !b.isAllRepeats() && len(b.claims.Saved) > 0 && quota.ValueBytes.Refused(refusal) { // The long values may all be in repeats.
+		b.dropBlock()
+		return n.saveHere(ctx, b)
+	} else if !b.isAllRepeats() {
+		return Receipt{}, refusal
 	}
 	if quota.RememberedKeys.Refused(refusal) { // Its receipt passes that quota, so only so many may.
 		if err := n.datasets.AdmitVoids(b.tenant.ID, 1); err != nil {

@@ -83,7 +83,13 @@ func (n *Node) RecallByMarks(ctx context.Context, t Tenant, dataset, key string,
 		}
 	}
 	found, err := n.datasets.FindTraces(ctx, id, hashed, markOfKey(hashed), traces)
-	return Receipt{Shard: found.Shard, Position: found.Position, Duplicate: found.Position != 0}, err
+	if err != nil || found.Position == 0 {
+		return Receipt{}, err
+	}
+	if _, known, err := n.datasets.Receipt(ctx, id, hashed); known || err != nil { // which is a racing try's
+		return Receipt{}, err
+	}
+	return Receipt{Shard: found.Shard, Position: found.Position, Duplicate: true}, nil
 }
 
 // AbortKey makes sure that no batch is saved under a key from now on. It reports whether it was the first to use the key.

@@ -204,6 +204,7 @@ func (f *follower) replay(page log.Page) error {
 			if f.image != nil {
 				f.image.At, f.image.Records = e.Position, f.catalog.Records
 				f.image.Bytes, f.image.Digest = f.catalog.Encode()
+				f.image.unsound = f.catalog.CheckGarbage()
 			}
 		case *shard.Pin:
 			if r.Reader == f.reader.cfg.Name && f.pin.record != 0 && e.Position > f.pin.record {

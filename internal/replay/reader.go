@@ -286,9 +286,10 @@ type Image struct {
 	Records uint64
 	Bytes   []byte
 	Digest  shard.Digest
+	unsound error
 }
 
-// Mark appends a mark, and returns the image at it or at a later one.
+// Mark appends a mark, and returns the image at it or at a later one. It fails if the state is not fit to be a checkpoint.
 func (r *Reader) Mark(ctx context.Context, s logtypes.Shard) (Image, error) {
 	var image Image
 	f := r.follower(s)
@@ -300,6 +301,9 @@ func (r *Reader) Mark(ctx context.Context, s logtypes.Shard) (Image, error) {
 	f.capture(nil)
 	if err == nil && image.At < marked.Position {
 		err = fmt.Errorf("shard %d: replay started again beyond the mark", s)
+	}
+	if err == nil {
+		err = image.unsound
 	}
 	return image, err
 }

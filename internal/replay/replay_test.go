@@ -3,6 +3,7 @@ package replay_test
 import (
 	"context"
 	"errors"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -32,9 +33,13 @@ type fixture struct {
 }
 
 func run(t *testing.T, test func(*fixture)) {
+	runOn(t, func(s logtypes.Shard) log.Machine { return shard.NewMachine(layout, s) }, test)
+}
+
+func runOn(t *testing.T, machine func(logtypes.Shard) log.Machine, test func(*fixture)) {
 	simtime.Test(t, func(t *testing.T) {
 		f := &fixture{T: t, blobs: blobtest.NewStore()}
-		logs := logtest.New(func(s logtypes.Shard) log.Machine { return shard.NewMachine(layout, s) })
+		logs := logtest.New(machine)
 		f.Client = writer.New(writer.Config{Log: logs, Blobs: f.blobs, Layout: layout, KeyWindow: time.Hour})
 		f.writer = f.reader("writer", logs)
 		test(f)
@@ -208,5 +213,20 @@ func TestReaderThatMissedARecordDoesNotServePastTheMark(t *testing.T) {
 		lie.Store(true)
 		f.round()
 		f.fresh(r).Release()
+	})
+}
+
+func TestAStateWhoseGarbageHasALiveBlockGivesNoImage(t *testing.T) {
+	unchecked := func(s logtypes.Shard) log.Machine { return struct{ log.Machine }{shard.NewMachine(layout, s)} }
+	runOn(t, unchecked, func(f *fixture) {
+		f.round()
+		snap := f.fresh(f.writer)
+		defer snap.Release()
+		other, input := snap.Blocks[0].Upload, snap.Blocks[0]
+		other.Blob.Unique[11]++
+		f.append(&shard.Compaction{Dataset: id, Stamp: snap.Position, Inputs: []shard.BlockID{input.ID}, Outputs: []shard.Upload{other, input.Upload}})
+		if _, err := f.writer.Mark(f.Context(), 0); err == nil || !strings.Contains(err.Error(), "is garbage") {
+			f.Errorf("the mark got %v", err)
+		}
 	})
 }

@@ -8,7 +8,7 @@ import (
 
 // CheckInvariants returns the first invariant that the state breaks. They hold after every
 // record. The check is for tests: it reads the whole state, and every replica would stop at the same record, for good.
-// Readers assert a few that take constant time: see assertInvariants.
+// Readers assert a few that take constant time, and those on garbage before each checkpoint: see assertInvariants and CheckGarbage.
 //
 // Two more span shards, and the model checks those: at most one shard accepts a key, and it has
 // every receipt for that key; and every live block lies in its dataset's read set.
@@ -29,6 +29,14 @@ func (m *Machine) CheckInvariants() error {
 		if !mem.batches.IsIndexed() || !mem.deletes.IsIndexed() || !mem.claims.isIndexed() {
 			return fmt.Errorf("the keys of dataset %v in shard %d differ from their index or their digest", id, c.shard)
 		}
+	}
+	return nil
+}
+
+// CheckGarbage precedes a checkpoint, which lets the garbage be collected. It fails if that would take a blob that is still needed.
+func (c *Catalog) CheckGarbage() error {
+	if broken := c.brokenInvariant(); broken != "" {
+		return fmt.Errorf("at %d, shard %d breaks the invariant that %s", c.Position, c.shard, broken)
 	}
 	return nil
 }

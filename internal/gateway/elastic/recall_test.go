@@ -157,3 +157,13 @@ func TestARetryOfARequestThatWasKnownByItsMarkDoesNotUndoADrop(t *testing.T) {
 		}
 	})
 }
+
+func TestAStoredSpanSucceedsBesideANewOneAfterValueBytesIsLowered(t *testing.T) {
+	withNode(t, func(f *fleet, _ *ledger) {
+		f.sendBy(bySpans, f.add(quota.Limits{}), []int{3}, false)
+		if told := f.sendBy(bySpans, f.add(quota.Limits{quota.ValueBytes: 100}), []int{3, 4}, false); len(told) != 2 {
+			t.Errorf("%v succeed", told)
+		}
+		f.wantOnce([]int{3, 4})
+	})
+}
