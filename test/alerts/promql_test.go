@@ -28,7 +28,8 @@ func (me tenant) scrape(c *harness.Cluster, metric string, v float64, pairs ...s
 
 func TestRulesInPromQL(t *testing.T) {
 	t.Parallel()
-	c := harness.Start(t, "--shards", "4", "--hurry", "--query", "1", "--log", "1", "--blob", "1", "--replicas", "1")
+	// The condition of a delete of samples stays for the key window, which --hurry does not shorten.
+	c := harness.Start(t, "--shards", "4", "--hurry", "--key-window", "12s", "--query", "1", "--log", "1", "--blob", "1", "--replicas", "1")
 	for name, test := range map[string]func(*testing.T, *harness.Cluster, tenant){
 		"file": prometheusRuleFile, "refusals": refusalsOfPromQL, "erasure": erasureOfSeries, "limited": silenceByALimitedToken,
 		"hidden": hiddenLabelOfASeries,
