@@ -43,7 +43,7 @@ type Translation struct {
 	Add func(labels []samples.Label, unixMillis int64, v float64)
 	// Reset takes back all that was added.
 	Reset func()
-	// AsVersion4 gives the labels that nodes of that cluster version give, so that a stream is one series through all nodes.
+	// AsVersion4 leaves the keys of maps unsorted, as nodes of that cluster version do, so that a stream is one series through all nodes.
 	AsVersion4 bool
 	// Refusals has a sentence for each kind of data point that was left out. Records counts those points.
 	Refusals []string
@@ -66,7 +66,8 @@ type Translation struct {
 	// values are those of the point being read, and sample has its labels.
 	values []pointValue
 	sample []samples.Label
-	bytes  int
+	// bytes is the size of the samples so far.
+	bytes, scratchBytes int
 }
 
 // pointValue is one sample of a point. That of a bucket or a quantile has a label of its own.
@@ -85,7 +86,7 @@ func (t *Translation) FromJSON(text []byte, to *event.Records) error {
 
 // FromProtobuf is an event.Decoder that makes no events. It uses Records for its notes and its memory.
 func (t *Translation) FromProtobuf(data []byte, to *event.Records) error {
-	t.owners = owners{bySeries: map[uint64]owner{}, nanos: map[seriesTime]uint64{}}
+	t.owners = owners{bySeries: map[uint64]owner{}, contents: map[seriesTime]uint64{}}
 	rejected := to.Rejected
 	t.translate(data, to)
 	if t.owners.changed && t.Err() == nil {
@@ -107,10 +108,10 @@ func (t *Translation) translate(data []byte, to *event.Records) {
 	byScope := byResource.message.byNumber[groupMembers]
 	t.eachGroup(byResource, parts[requestGroups].bytes, func(resource *[fieldNumbers]part, scopes []byte) {
 		attributes := t.read(resource[resourceAttributes].bytes, resourceAttributes)
-		resourceHash := hashAttributes(0, attributes)
+		resourceHash := hashAttributes(chain(0, viewOf(t.schemaURL)), attributes)
 		info := t.beginResource(attributes)
 		t.eachGroup(byScope, scopes, func(scope *[fieldNumbers]part, metrics []byte) {
-			named := chain(resourceHash, viewOf(scope[scopeName].bytes), viewOf(scope[scopeVersion].bytes))
+			named := chain(resourceHash, viewOf(scope[scopeName].bytes), viewOf(scope[scopeVersion].bytes), viewOf(t.schemaURL))
 			t.scopeHash = hashAttributes(named, t.read(scope[scopeAttributes].bytes, scopeAttributes))
 			t.eachItem(metricType, metrics, groupMembers, t.addMetric)
 		})
@@ -159,7 +160,7 @@ func (t *Translation) addMetric(_ []byte, metric *[fieldNumbers]part) {
 	t.metric = metric[metricName].bytes
 	t.spend(len(t.metric) + len(metric[metricUnit].bytes))
 	name, fault := t.nameOf(metric, kind, &series)
-	t.metricHash = chain(t.scopeHash+uint64(kind), name, viewOf(t.metric), viewOf(metric[metricUnit].bytes))
+	t.metricHash = chain(t.scopeHash+uint64(2*kind)+min(series[sumIsMonotonic].number, 1), name, viewOf(t.metric), viewOf(metric[metricUnit].bytes))
 	t.eachItem(metricType.inner(kind).inner(seriesPoints), series[seriesPoints].bytes, seriesPoints, func(data []byte, point *[fieldNumbers]part) {
 		if fault == "" {
 			t.addPoint(name, kind, data, point)
@@ -218,6 +219,7 @@ func (t *Translation) addPoint(name string, kind int, data []byte, point *[field
 		t.claimSeries(stream, nanos)
 	}
 	if t.reason != "" {
+		t.spend(len(name) + sizeOf(t.sample)) // It may have been hashed, with a resource's job that many points share.
 		t.refuse(t.reason)
 		return
 	}
@@ -232,29 +234,22 @@ func (t *Translation) addPoint(name string, kind int, data []byte, point *[field
 	}
 }
 
-// withTarget sets the resource's job and instance. A point's own are renamed, as Prometheus does with those that it scrapes.
+// withTarget sets the resource's job and instance, in place of any others.
 func (t *Translation) withTarget(labels []samples.Label) []samples.Label {
-	find := func(name string) int {
-		return slices.IndexFunc(labels, func(l samples.Label) bool { return l.Name == name })
-	}
-	for _, target := range t.target {
-		if own := find(target.Name); own >= 0 && labels[own].Value != target.Value && !t.AsVersion4 {
-			name := target.Name
-			for find(name) >= 0 {
-				name = "exported_" + name
-			}
-			labels[own].Name = name
-		}
-		labels = set(labels, target.Name, target.Value)
+	for _, l := range t.target {
+		labels = set(labels, l.Name, l.Value)
 	}
 	return labels
 }
 
 // claimSeries rejects the point if another stream has any of its series.
 func (t *Translation) claimSeries(stream, nanos uint64) {
-	const bytesPerClaim = 80
 	var others, series uint64
-	for i := 0; i < len(t.values) && t.Hold(bytesPerClaim); i++ {
+	content := nanos
+	if t.point.stale {
+		content = ^nanos
+	}
+	for i := 0; i < len(t.values) && t.holdScratch(); i++ {
 		v := &t.values[i]
 		if i == 0 || v.label.Name != t.values[i-1].label.Name {
 			others = hashLabels(t.sample, v.label.Name)
@@ -264,11 +259,12 @@ func (t *Translation) claimSeries(stream, nanos uint64) {
 		if v.label.Name != "" {
 			series += chain(0, v.label.Name, v.label.Value)
 		}
+		content = chain(content+series+math.Float64bits(v.value), "")
 		if !t.owners.claim(series, stream) {
 			t.reject(sharedSeries)
 		}
 	}
-	if t.reason == "" && t.owners.sharesMillisecond(series, nanos) {
+	if t.reason == "" && t.owners.sharesMillisecond(series, seenPoint{t.point.at, content}) {
 		t.refuse(sharedTime)
 	}
 }
@@ -356,21 +352,33 @@ func (t *Translation) note(name string, v float64) {
 
 // noteAt is note for one of a point's buckets or quantiles.
 func (t *Translation) noteAt(name, label string, at, v float64) {
-	const bytesPerValue = 128
-	text := strconv.FormatFloat(at, 'f', -1, 64)
-	if t.Hold(bytesPerValue + len(text)) {
-		t.values = append(t.values, pointValue{name, samples.Label{Name: label, Value: text}, v})
+	if t.holdScratch() {
+		t.values = append(t.values, pointValue{name, samples.Label{Name: label, Value: strconv.FormatFloat(at, 'f', -1, 64)}, v})
 	}
+}
+
+// holdScratch reserves what the owners and one point's values have come to take, and reports whether the request goes on.
+func (t *Translation) holdScratch() bool {
+	const bytesPerClaim, bytesPerValue = 96, 512 // A bound may have 327 digits.
+	more := max(bytesPerClaim*(len(t.owners.bySeries)+len(t.owners.contents))+bytesPerValue*len(t.values)-t.scratchBytes, 0)
+	t.scratchBytes += more
+	return t.Hold(more)
+}
+
+// sizeOf is that of a sample in remote write.
+func sizeOf(labels []samples.Label) int {
+	const bytesPerSample, bytesPerLabel = 24, 8
+	size := bytesPerSample
+	for _, l := range labels {
+		size += bytesPerLabel + len(l.Name) + len(l.Value)
+	}
+	return size
 }
 
 // add adds a sample with the point's labels and time.
 func (t *Translation) add(name string, v float64) {
-	const bytesPerSample, bytesPerLabel = 24, 8
 	t.sample = set(t.sample, nameLabel, name)
-	size := bytesPerSample
-	for _, l := range t.sample {
-		size += bytesPerLabel + len(l.Name) + len(l.Value)
-	}
+	size := sizeOf(t.sample)
 	t.bytes += size
 	if t.bytes > event.MaxBodyBytes {
 		t.Fail(ErrTooLarge)
@@ -402,10 +410,7 @@ func (t *Translation) beginResource(attributes []attribute) (info []samples.Labe
 	if len(others) == 0 {
 		return nil
 	}
-	info = t.labelsOf(nil, others)
-	for _, l := range t.target {
-		info = set(info, l.Name, l.Value)
-	}
+	info = t.withTarget(t.labelsOf(nil, others))
 	if t.reason != "" {
 		t.Ignore("a resource has no target_info, because " + t.reason)
 		return nil

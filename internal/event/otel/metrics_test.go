@@ -78,11 +78,11 @@ var translations = []struct {
 }{{
 	requestOf(text("service.name", "cart")+","+text("service.namespace", "shop")+","+text("service.instance.id", "i1")+","+text("host.name", "h"),
 		`{"name":"http.requests","unit":"{request}","sum":{"isMonotonic":true,"aggregationTemporality":2,"dataPoints":[{NOW,"asInt":"-7"}]}}`,
-		`{"name":"queue.size","unit":"By","sum":{"aggregationTemporality":2,"dataPoints":[{NOW,"asDouble":"NaN"},{NOW,"asDouble":3,"flags":1}]}}`,
+		`{"name":"queue.size","unit":"By","sum":{"aggregationTemporality":2,"dataPoints":[{NOW,"asDouble":"NaN"},{NOW,"asDouble":3,"flags":1,"attributes":[`+text("a", "b")+`]}]}}`,
 		`{"name":"cpu.utilization","unit":"1","gauge":{"dataPoints":[{NOW,"asDouble":0}]}}`), `
 http_requests_total instance=i1 job=shop/cart -7 @0
 queue_size_bytes instance=i1 job=shop/cart NaN @0
-queue_size_bytes instance=i1 job=shop/cart stale @0
+queue_size_bytes a=b instance=i1 job=shop/cart stale @0
 cpu_utilization_ratio instance=i1 job=shop/cart 0 @0
 target_info host_name=h instance=i1 job=shop/cart 1 @0`,
 }, {

@@ -25,6 +25,8 @@ type decoder struct {
 	needsIDs bool
 	// sortsKeys is set if a map's text must not depend on the order of its keys.
 	sortsKeys bool
+	// schemaURL is that of the group which eachGroup has last begun to visit.
+	schemaURL []byte
 
 	// reserved marks the names that attributes never get, so that a field means one thing in every event.
 	reserved uint32
@@ -92,6 +94,7 @@ func (d *decoder) eachGroup(of *field, groups []byte, visit func(description *[f
 			d.messages = messages
 		}
 		d.checkSize()
+		d.schemaURL = group[groupSchemaURL].bytes
 		visit(&description, group[groupMembers].bytes)
 	}
 }

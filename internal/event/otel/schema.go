@@ -56,10 +56,10 @@ var (
 // The numbers of the fields that are read.
 const (
 	// A request has groups by resource, and those have groups by scope. Each has a description and members.
-	requestGroups                            = 1
-	groupDescription, groupMembers           = 1, 2
-	resourceAttributes                       = 1
-	scopeName, scopeVersion, scopeAttributes = 1, 2, 3
+	requestGroups                                  = 1
+	groupDescription, groupMembers, groupSchemaURL = 1, 2, 3
+	resourceAttributes                             = 1
+	scopeName, scopeVersion, scopeAttributes       = 1, 2, 3
 
 	logTime, logSeverityNumber, logSeverityText, logBody, logAttributes = 1, 2, 3, 5, 6
 	logTraceID, logSpanID, logObservedTime, logEventName                = 9, 10, 11, 12

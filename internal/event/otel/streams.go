@@ -20,16 +20,28 @@ const (
 // owners has the stream of each series, both as hashes.
 type owners struct {
 	bySeries map[uint64]owner
-	// nanos has the times of the series that have several points.
-	nanos map[seriesTime]uint64
+	// contents has the further points of the series that have several.
+	contents map[seriesTime]uint64
 	// changed is set once a series has gone to another stream than its first.
 	changed bool
 }
 
-// owner also has the time of its first point, or zero.
-type owner struct{ stream, nanos uint64 }
+// owner also has its first point, or zero.
+type owner struct {
+	stream uint64
+	first  seenPoint
+}
 
-type seriesTime struct{ series, millis uint64 }
+// seenPoint has a hash of a point's exact time and its values.
+type seenPoint struct {
+	millis  int64
+	content uint64
+}
+
+type seriesTime struct {
+	series uint64
+	millis int64
+}
 
 // claim reports whether the series is the stream's, for now.
 func (o *owners) claim(series, stream uint64) bool {
@@ -41,27 +53,27 @@ func (o *owners) claim(series, stream uint64) bool {
 	return true
 }
 
-// sharesMillisecond notes a point of a series, and reports whether one of another time had the same millisecond.
-func (o *owners) sharesMillisecond(series, nanos uint64) bool {
+// sharesMillisecond notes a point of a series, and reports whether it has another in that millisecond. An exact repeat is no other.
+func (o *owners) sharesMillisecond(series uint64, p seenPoint) bool {
 	held := o.bySeries[series]
-	if held.nanos == 0 {
-		o.bySeries[series] = owner{held.stream, nanos}
+	if held.first == (seenPoint{}) {
+		o.bySeries[series] = owner{held.stream, p}
 		return false
 	}
-	at := seriesTime{series, nanos / 1e6}
-	if held.nanos/1e6 == at.millis {
-		return held.nanos != nanos
+	if held.first.millis == p.millis {
+		return held.first != p
 	}
-	first, isKnown := o.nanos[at]
+	at := seriesTime{series, p.millis}
+	content, isKnown := o.contents[at]
 	if !isKnown {
-		o.nanos[at] = nanos
+		o.contents[at] = p.content
 	}
-	return isKnown && first != nanos
+	return isKnown && content != p.content
 }
 
 // forgetTimes keeps only whose each series is.
 func (o *owners) forgetTimes() {
-	clear(o.nanos)
+	clear(o.contents)
 	for series, held := range o.bySeries {
 		o.bySeries[series] = owner{stream: held.stream}
 	}

@@ -5,6 +5,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/lanternwatch/shardlog/internal/event"
+	"github.com/lanternwatch/shardlog/internal/event/samples"
+	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // inBothForms translates a request as JSON and as protobuf, which must agree.
@@ -37,13 +41,14 @@ func TestAnAbsentValueIsNeverZero(t *testing.T) {
 	}
 }
 
-// EXT7.
+// EXT7 and PUB2.
 func TestASeriesGoesToOneStreamInAnyOrder(t *testing.T) {
 	group := func(resource, scope, metric string) string {
 		return fmt.Sprintf(`{"resource":{"attributes":[%s]},"scopeMetrics":[{"scope":{%s},"metrics":[%s]}]}`, resource, scope, metric)
 	}
 	later := strings.Replace(gauge("m", 9), "NOW", `"timeUnixNano":"1800000000007000000"`, 1)
 	histogram := `{"name":"m","histogram":{"aggregationTemporality":2,"dataPoints":[{NOW,"count":9}]}}`
+	worker, sum := text("service.name", "worker"), `{"name":"m_total","sum":{"aggregationTemporality":2,"isMonotonic":%v,"dataPoints":[{NOW,"asInt":%d}]}}`
 	for what, groups := range map[string][]string{
 		"scopes":     {group("", `"name":"a"`, gauge("m", 5)), group("", `"name":"b"`, gauge("m", 9))},
 		"times":      {group("", `"name":"a"`, gauge("m", 5)), group("", `"name":"b"`, later)},
@@ -53,6 +58,9 @@ func TestASeriesGoesToOneStreamInAnyOrder(t *testing.T) {
 		"names":      {group("", "", gauge("m.n", 5)), group("", "", gauge("m_n", 9))},
 		"keys":       {group("", "", gauge("m", 5, text("a.b", "1"))), group("", "", gauge("m", 9, text("a_b", "1")))},
 		"types":      {group("", "", gauge("m", 5, text("a", "1"))), group("", "", gauge("m", 9, `{"key":"a","value":{"intValue":1}}`))},
+		"jobs":       {group(worker, "", gauge("m", 5, text("job", "a"))), group(worker, "", gauge("m", 9, text("job", "b")))},
+		"schemas":    {group("", "", gauge("m", 5)), strings.Replace(group("", "", later), `"scope"`, `"schemaUrl":"u","scope"`, 1)},
+		"monotonic":  {group("", "", fmt.Sprintf(sum, false, 5)), group("", "", fmt.Sprintf(sum, true, 9))},
 		"empty":      {group("", "", gauge("m", 5, text("a", ""))), group("", "", gauge("m", 9))},
 		"buckets":    {group("", "", gauge("m_bucket", 5, text("le", "+Inf"))), group("", "", histogram)},
 	} {
@@ -85,15 +93,9 @@ func TestOneStreamMayComeTwice(t *testing.T) {
 	}
 }
 
-// PUB2.
-func TestAPointKeepsItsOwnJobAndInstance(t *testing.T) {
-	got := inBothForms(t, requestOf(text("service.name", "worker")+","+text("service.instance.id", "w1"),
-		gauge("m", 1, text("job", "mail")), gauge("m", 2, text("job", "worker")), gauge("m", 3, text("instance", "a"), text("exported_instance", "b"))))
-	want := `
-m exported_job=mail instance=w1 job=worker 1 @0
-m instance=w1 job=worker 2 @0
-m exported_exported_instance=a exported_instance=b instance=w1 job=worker 3 @0`
-	if got != want {
+// CLI1.
+func TestAPointWithAnotherValueIsNoRepeat(t *testing.T) {
+	if got := inBothForms(t, requestOf("", gauge("m", 5), gauge("m", 9))); !strings.Contains(got, "\n1 rejected") || !strings.Contains(got, sharedTime) {
 		t.Errorf("got%s", got)
 	}
 }
@@ -108,5 +110,31 @@ func TestAMapGivesOneLabelInAnyOrder(t *testing.T) {
 		if got := inBothForms(t, requestOf("", gauge("m", 1, attribute))); got != "\n"+`m l={"a":"1","z":{"a":"1","b":"2"}} 1 @0` {
 			t.Errorf("got%s", got)
 		}
+	}
+}
+
+func TestAMapGivesOneLabelAcrossVersions(t *testing.T) {
+	isolate.ExpectFailure(t, "OPE3", isolate.Limits{}, func(t *testing.T) {
+		request := requestOf("", gauge("m", 1, `{"key":"l","value":{"kvlistValue":{"values":[`+text("b", "1")+","+text("a", "2")+`]}}}`))
+		var got []string
+		for _, isOld := range []bool{true, false} {
+			translation := &Translation{AsVersion4: isOld, Add: func(labels []samples.Label, _ int64, _ float64) { got = append(got, fmt.Sprint(labels)) }}
+			if _, err := event.Lines(event.Body{Decoder: translation.FromJSON, Data: request}, func([]byte) error { return nil }); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if got[0] != got[1] {
+			t.Errorf("a try and its retry give the series %v", got)
+		}
+	})
+}
+
+func TestRefusedPointsCannotHaveALongJobHashedWithoutBound(t *testing.T) {
+	var metrics []string
+	for i := range 200 {
+		metrics = append(metrics, gauge("m", 1, text("job", fmt.Sprint(i))))
+	}
+	if _, err := translate(requestOf(text("service.name", strings.Repeat("x", 1<<20)), metrics...), true); err != ErrTooLarge {
+		t.Errorf("got %v", err)
 	}
 }
