@@ -17,6 +17,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/google/uuid"
 	"github.com/klauspost/compress/snappy"
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/prompb"
@@ -69,8 +70,9 @@ func (m sampleModel) send(c caller, r *rand.Rand) {
 		m[[2]int{pod, second}] = max(m[[2]int{pod, second}], v)
 		series = append(series, timeSeries(int64(second), float64(v), "__name__", fmt.Sprint("m", pod%3), "pod", fmt.Sprint(pod)))
 	}
+	key := uuid.NewString()   // which has deleted samples saved again
 	for range 1 + r.IntN(2) { // as a retry would
-		c.remoteWrite(series).has(http.StatusNoContent, "")
+		c.remoteWrite(series, "Idempotency-Key", key).has(http.StatusNoContent, "")
 	}
 }
 
@@ -300,6 +302,13 @@ func testDeletesOfSamplesByValue(t *testing.T, _ *harness.Cluster, me caller) {
 	me.wantRows("SELECT __name__, value FROM metrics", `[["contested",5]]`)
 	me.call("POST", "/v1/datasets/metrics/deletes", `{"where": "__name__ = 'contested'"}`).ok()
 	me.wantRows("SELECT count(*) FROM metrics", `[[0]]`)
+
+	// ADM102.
+	again := []prompb.TimeSeries{timeSeries(0, 100, "__name__", "retried"), timeSeries(0, 3, "__name__", "contested"), timeSeries(0, 1, "__name__", "new")}
+	me.remoteWrite(again).has(http.StatusBadRequest, "1 samples were saved, but not 2")
+	me.wantRows("SELECT __name__ FROM metrics", `[["new"]]`)
+	me.remoteWrite(again, "Idempotency-Key", "reload").has(http.StatusNoContent, "")
+	me.wantRows("SELECT count(*) FROM metrics", `[[3]]`)
 }
 
 // A panel's window slides while samples come on time and late, are merged and are deleted.
@@ -316,7 +325,7 @@ func testKeptStepsChangeNoAnswer(t *testing.T, c *harness.Cluster, me caller) {
 			late := r.Int64N(4) / 3 * r.Int64N(60)
 			series = append(series, timeSeries(now-late, float64(r.IntN(100)), "__name__", []string{"m", "other"}[r.IntN(2)], "pod", fmt.Sprint(pod)))
 		}
-		me.remoteWrite(series).has(http.StatusNoContent, "")
+		me.remoteWrite(series, "Idempotency-Key", uuid.NewString()).has(http.StatusNoContent, "")
 		if r.IntN(8) == 0 {
 			me.call("POST", "/v1/datasets/metrics/deletes", fmt.Sprintf(`{"where": "pod = '%d'"}`, r.IntN(3))).ok()
 		}

@@ -69,7 +69,8 @@ func (d *Driver) call(op *history.Op, r request, reply any) {
 		return
 	}
 	op.Status, op.RetryAfter = resp.StatusCode, resp.Header.Get("Retry-After") != ""
-	if op.Status == http.StatusNoContent && r.path == remoteWritePath {
+	// A 400 with a receipt has left some samples out, and saved the others.
+	if r.path == remoteWritePath && (op.Status == http.StatusNoContent || op.Status == http.StatusBadRequest && resp.Header.Get("Shardlog-Position") != "") {
 		op.Status = http.StatusOK
 	}
 	if date, err := http.ParseTime(resp.Header.Get("Date")); err == nil {

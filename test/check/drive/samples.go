@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/url"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -92,7 +93,11 @@ func (d *Driver) writeScrapes(rng *rand.Rand, l *lane, scrapes ...history.Scrape
 		}
 		r.body, r.header = standin.RemoteWrite(version, samples)
 	}
+	leftOut := 0
 	r.replied = func(h http.Header) {
+		if written, err := strconv.Atoi(h.Get("X-Prometheus-Remote-Write-Samples-Written")); err == nil {
+			leftOut = len(samples) - written
+		}
 		shard, _ := strconv.Atoi(h.Get("Shardlog-Shard"))
 		if position, err := strconv.ParseUint(h.Get("Shardlog-Position"), 10, 64); err == nil {
 			op.Sampling.Positions = map[oracle.Shard]oracle.Position{oracle.Shard(shard): oracle.Position(position)}
@@ -100,12 +105,21 @@ func (d *Driver) writeScrapes(rng *rand.Rand, l *lane, scrapes ...history.Scrape
 	}
 	var reply []byte
 	d.call(&op, r, &reply)
-	if bytes.Contains(reply, []byte("partialSuccess")) {
+	if rejected := rejectedPoints.FindSubmatch(reply); rejected != nil {
+		leftOut = int(number(string(rejected[1])))
+	}
+	// Every delete is of the first scrapes, so the count says which were left out.
+	copies := len(samples) / len(scrapes) / history.SampleSeries
+	if k := leftOut / copies; k > 0 && k <= len(scrapes) && leftOut%copies == 0 && bytes.Contains(reply, []byte("a delete")) {
+		op.Sampling.LeftOutBelow = 1 + slices.SortedFunc(slices.Values(scrapes), func(a, b history.Scrape) int { return a.Number - b.Number })[k-1].Number
+	} else if leftOut > 0 || bytes.Contains(reply, []byte("partialSuccess")) {
 		op.Status, op.Message = http.StatusInternalServerError, string(reply)
 	}
 	d.record.Add(&op)
 	l.scraper.exists.CompareAndSwap(false, op.OK())
 }
+
+var rejectedPoints = regexp.MustCompile(`"rejectedDataPoints":\s*"?(\d+)`)
 
 func gaugeAsJSON(samples []standin.Sample) []byte {
 	var points []string

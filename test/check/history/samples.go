@@ -22,6 +22,8 @@ const (
 type Sampling struct {
 	// Sent are a write's scrapes.
 	Sent []Scrape `json:",omitempty"`
+	// LeftOutBelow is set in a write that was told of deleted samples. They are those of DeletedSeries in the scrapes below that number.
+	LeftOutBelow int `json:",omitzero"`
 	// DeletesBelow is set in a delete, which takes the scrapes below that number.
 	DeletesBelow int `json:",omitzero"`
 	// Found has a text for each series, with a character for each scrape.

@@ -45,6 +45,8 @@ func (v *Verdict) checkSamples() {
 	}
 	for _, op := range reads {
 		switch found := op.Sampling; {
+		case found.Sent != nil:
+			v.checkLeftOut(&s, op)
 		case found.Found != nil && op.Protocol == "":
 			paths["samples were read in SQL"]++
 			paths["a read lacked deleted samples"] += v.checkFound(&s, op)
@@ -78,6 +80,26 @@ func (v *Verdict) checkSamples() {
 	v.require("a query passed over repeated samples", int(v.counters()["query_repeated_samples_total"]))
 }
 
+// checkLeftOut checks that a write leaves out only what a delete matches, and all that one has matched within the key window.
+func (v *Verdict) checkLeftOut(s *sampling, write *history.Op) {
+	var may, must int
+	for _, del := range s.deletes {
+		if del.Sent < write.Returned {
+			may = max(may, del.Sampling.DeletesBelow)
+		}
+		if del.OK() && del.Returned < write.Sent && write.Returned < del.Sent.Add(v.keyWindow) {
+			must = max(must, del.Sampling.DeletesBelow)
+		}
+	}
+	below := write.Sampling.LeftOutBelow
+	if below > may {
+		v.violate(history.Samples, fmt.Sprintf("a sample of scrape %d was left out, which no delete matches", below-1), write)
+	}
+	if slices.ContainsFunc(write.Sampling.Sent, func(scrape history.Scrape) bool { return below <= scrape.Number && scrape.Number < must }) {
+		v.violate(history.Samples, "a deleted sample was saved again within the key window", write)
+	}
+}
+
 // editions returns the edition that a read must find at least, or zero, and a bit for each that it may find.
 func (s *sampling) editions(scrape, series int, read *history.Op) (least int, possible uint) {
 	steps := read.Sampling.Steps
@@ -85,6 +107,9 @@ func (s *sampling) editions(scrape, series int, read *history.Op) (least int, po
 		return 0, 0
 	}
 	for _, w := range s.writes[scrape] {
+		if series == history.DeletedSeries && scrape < w.Sampling.LeftOutBelow {
+			continue
+		}
 		mayBeDeleted, isDeleted := false, false
 		for _, del := range s.deletes {
 			if series == history.DeletedSeries && scrape < del.Sampling.DeletesBelow {
