@@ -18,6 +18,8 @@ Only the last was built, so there are no measurements of the others.
 
 The home lists each delete and replacement of a dataset that takes samples, with its time. The list ages as tombstones do, and the same record ends it. A writer keeps the list that it last read, and sends that read's position and version of the settings with each block. A shard voids the block if it has had a later delete or later settings. So a write asks the home only after such a change, or when its list matches.
 
+A delete bars only the range of times that the dataset's shards had. The first form barred everything up to the delete's own time, and two tests of the contract showed what that cost: a sender that lagged lost samples that it had never sent.
+
 The screen comes after the upload. Between it and the append there is then only one round trip, in which another delete could void the block again.
 
 A sender's `Idempotency-Key` is new if it was first used after the removal. A UUIDv7 says so itself. The home remembers 4,096 others and never forgets one, since a forgotten key would look new. Past that, only a UUIDv7 is new.
@@ -37,4 +39,5 @@ These are counted from the code, and were not measured.
 - A dataset's first samples take two more reads and one append in the home. So does each new key that is no UUIDv7.
 - After each delete or change of settings, each ingest node uploads its blocks in flight a second time, and needs the home to be up.
 - A block is searched only if it has a sample from before a listed delete, or arrived before one.
+- A delete from several partitions takes one more read of the home. If it is of samples, it also takes one of each shard, and an append.
 - The conditions count towards `pending_delete_bytes` for their key window.

@@ -118,6 +118,23 @@ func TestOnlyANewKeyHasRemovedSamplesSaved(t *testing.T) {
 	}
 }
 
+func TestADeleteBarsNoSampleOfATimeThatTheDatasetNeverHad(t *testing.T) {
+	for _, width := range []shard.Width{1, 4} {
+		simtime.Test(t, func(t *testing.T) {
+			d, old := spreadDataset{cluster: newCluster(t)}, time.Now().Add(-time.Hour)
+			d.n, _ = d.servingNode()
+			d.must(d.resize(t.Context(), width))
+			for minute := range time.Duration(8) {
+				d.wantSaved(d.n, "", old.Add(minute*time.Minute), 1, "a")
+			}
+			d.deleteWhere("id = 'a'")
+			for minute := time.Duration(-1); minute <= 8; minute++ {
+				d.wantSaved(d.n, "", old.Add(minute*time.Minute), map[time.Duration]int{-1: 1, 8: 1}[minute], "a")
+			}
+		})
+	}
+}
+
 func TestADroppedDatasetsSamplesCanBeLoadedAgainAtOnce(t *testing.T) {
 	simtime.Test(t, func(t *testing.T) {
 		d, old := newSpreadDataset(t), time.Now().Add(-time.Minute)

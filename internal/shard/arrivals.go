@@ -79,7 +79,7 @@ func (a *Arrivals) follow(record Record, e logtypes.Entry) (added *Block, _ erro
 	case *Purge:
 		a.hideAll(r.Dataset, e)
 	case *Compaction, *Restamp, *Searched, *SaveSlice, *SaveSummary, *CorrectSummaries, *DropSummaries, *AddSummarySet, *WishTable,
-		*StripTombstones, *EndTombstones, *NoteSamples, *NoteRepeated, *ForgetRepeated, *Announce, *Hasten, *ForgetFields, *Postpone,
+		*StripTombstones, *EndTombstones, *NoteSamples, *NarrowRemoval, *NoteRepeated, *ForgetRepeated, *Announce, *Hasten, *ForgetFields, *Postpone,
 		*Configure, *Converge, *Narrow, *Drop, *Enlist, *Advance, *ForgetSource, *ExpireSources, *Claim, *Abandon, *FenceClaims, *NoteSurvivors,
 		*Mark, *Checkpoint, *Pin, *Evict, *Release, *Collected, *RequireList, *Heartbeat, *Stall, *NoteCall, *NoteFinalized, *AbortKey, *RuleRecord,
 		*Suspend, *Salvage, *ReconcileSources, *Resume, *Spare, *Cleared, *BeginEpoch, *EndReplays, *HoldOrphans, *DiscardGivenUp, *LiftHold, *NoteRemoval:

@@ -94,8 +94,8 @@ package shard
 //     tombstones. Those, StripTombstones (102) and EndTombstones (103) are laid out in `tombstones.go`.
 //   - 53, in the answer to AskBlocks, from version 4: The time before which the key windows of deletes have ended.
 //   - 54, in Delete, a replacement; Data; dataset, from version 5: Nothing, and the removal protects what it takes; the
-//     home's position and version by which samples were screened; the last delete and the recent removals. Those and
-//     NoteSamples (104) are laid out in `protection.go`.
+//     home's position and version by which samples were screened; the last delete and the recent removals. Those,
+//     NoteSamples (104) and NarrowRemoval (107) are laid out in `protection.go`.
 //   - 55, in Compaction; Delete; dataset, from version 5: The history of the last output; the times at which a repeat
 //     matches nothing; the events that senders have repeated since a rollback. Those, NoteRepeated (105) and
 //     ForgetRepeated (106) are laid out in `rollback_repeated.go`.

@@ -144,7 +144,7 @@ func (l lives) heldRecords(adopt Adopt) map[string][]any {
 		l.replacement(),
 		&Compaction{Dataset: id, Stamp: l.last, Inputs: blocks, Outputs: []Upload{l.upload(200, 0, 0)}},
 		&Restamp{id, l.last, blocks}, &StripTombstones{Dataset: id, Inputs: []BlobID{d.Blocks[0].Blob}, Lost: true},
-		&NoteRepeated{Dataset: id, Seen: l.last}, &ForgetRepeated{id, l.last},
+		&NoteRepeated{Dataset: id, Seen: l.last}, &ForgetRepeated{id, l.last}, &NarrowRemoval{Dataset: id, Delete: l.last},
 		&EndTombstones{id, l.now}, &NoteSamples{Dataset: id, KeyWindow: window, Version: d.Settings.Version},
 		&Delete{Dataset: id, Where: "user = 'a'", Key: Key{1}, KeyWindow: window, Call: l.call("delete")},
 		DeleteOfDrop(id, d.Settings.Version),

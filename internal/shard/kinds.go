@@ -77,6 +77,7 @@ var kinds = [256]kindInfo{
 	104: record[NoteSamples](logtypes.Adds),
 	105: record[NoteRepeated](logtypes.Adds),
 	106: record[ForgetRepeated](logtypes.Removes),
+	107: record[NarrowRemoval](logtypes.Removes),
 
 	112: record[SaveSummary](logtypes.Adds),
 	113: record[CorrectSummaries](logtypes.Adds),

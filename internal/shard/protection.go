@@ -23,6 +23,8 @@ const MaxSampleKeys = 4096
 type protection struct {
 	// lastDelete is the home's position of the latest delete here.
 	lastDelete logtypes.Position
+	// sampleTimes covers the samples that were here at any delete.
+	sampleTimes TimeRanges
 	// lastRepeat is the position here of the latest that was repeated by its positions. It and repeated are as in rollback_repeated.go.
 	lastRepeat logtypes.Position
 	repeated   []Repeated
@@ -52,12 +54,14 @@ type RecentRemoval struct {
 	Position logtypes.Position
 	Time     logtypes.Time
 	Bars     Bar
+	// Taken covers the times of the samples that it bars. That is all up to Time, until it is known which times the dataset had.
+	Taken Interval
 	// Where and Meaning are set if it BarsMatching or BarsTables.
 	Where   string
 	Meaning Meaning
 }
 
-// A Bar says which of the samples that are dated up to a removal's time must not be saved again.
+// A Bar says which of the samples of a removal's times must not be saved again.
 type Bar uint8
 
 // The bars. Their numbers are stored.
@@ -102,9 +106,14 @@ func (c *Catalog) protectDelete(d *Dataset, r *Delete) {
 	}
 	d.changeProtection(func(p *protection) {
 		p.lastDelete = max(p.lastDelete, cmp.Or(r.Origin, c.Position))
-		p.removed = c.windowOf(&r.Call)
+		p.removed, p.sampleTimes = c.windowOf(&r.Call), slices.Clone(p.sampleTimes)
+		for _, b := range d.Blocks {
+			if b.IsSamples() {
+				p.sampleTimes.Add(b.Times(), 1)
+			}
+		}
 		if r.DropVersion != 0 {
-			p.removed = 0
+			p.removed, p.sampleTimes = 0, nil
 		}
 		if r.Repeat {
 			p.lastRepeat = c.Position
@@ -114,17 +123,56 @@ func (c *Catalog) protectDelete(d *Dataset, r *Delete) {
 	case r.Origin != 0:
 	case r.Repeat:
 		c.addRemoval(d, RecentRemoval{Bars: BarsTables, Where: r.Where, Meaning: r.Meaning}, r.Call.Latest)
-	case !d.takesSamples() && r.DropVersion != 0:
-		c.endRemovals(d, Always.To)
-	case !d.takesSamples():
 	case r.DropVersion != 0:
-		c.addRemoval(d, RecentRemoval{Bars: BarsNone}, r.Call.Latest)
-		d.changeProtection(func(p *protection) { p.TakesSamples, p.Keys = false, nil })
+		c.endRemovals(d, Always.To)
+		if d.takesSamples() {
+			c.addRemoval(d, RecentRemoval{Bars: BarsNone}, r.Call.Latest)
+			d.changeProtection(func(p *protection) { p.TakesSamples, p.Keys = false, nil })
+		}
+	case !d.takesSamples():
 	case r.Covers == Always:
 		c.addRemoval(d, RecentRemoval{Bars: BarsAll}, r.Call.Latest)
 	default:
 		c.addRemoval(d, RecentRemoval{Bars: BarsMatching, Where: r.Where, Meaning: r.Meaning}, r.Call.Latest)
 	}
+	if r.Origin == 0 && d.Span == 1 {
+		d.narrowRemoval(c.Position, d.protection.sampleTimes)
+	}
+}
+
+// NarrowRemoval tells a home the AskRecentRemovals.SampleTimes of all the shards that have had a delete. The
+// delete took no sample of another time, so a sender that lags, or a backfill that goes on, loses none to it.
+//
+// Outcomes: Applied, Stale.
+type NarrowRemoval struct {
+	Dataset DatasetID
+	Delete  logtypes.Position
+	Times   TimeRanges
+}
+
+func (r *NarrowRemoval) apply(c *Catalog) Verdict {
+	d := c.lookup(r.Dataset)
+	if !d.narrowRemoval(r.Delete, r.Times) {
+		return void(Stale)
+	}
+	return c.commit(r.Dataset, d)
+}
+
+func (d *Dataset) narrowRemoval(at logtypes.Position, times TimeRanges) (isListed bool) {
+	i := slices.IndexFunc(d.RecentRemovals(), func(r RecentRemoval) bool { return r.Position == at })
+	if i < 0 {
+		return false
+	}
+	d.changeProtection(func(p *protection) {
+		p.Recent = slices.Clone(p.Recent)
+		taken := &p.Recent[i].Taken
+		if len(times) == 0 {
+			*taken = Interval{}
+		} else {
+			*taken = Interval{max(taken.From, logtypes.Time(times[0].First)), min(taken.To-1, logtypes.Time(times[len(times)-1].Last)) + 1}
+		}
+	})
+	return true
 }
 
 // protectReplacement comes before the replacement has taken any block.
@@ -133,13 +181,12 @@ func (c *Catalog) protectReplacement(d *Dataset, r *Replacement) {
 		return
 	}
 	d.changeProtection(func(p *protection) { p.removed = c.windowOf(&r.Call) })
+	c.endRemovals(d, Always.To) // It takes all that they did.
 	switch {
 	case d.takesSamples():
 		c.addRemoval(d, RecentRemoval{Bars: BarsAll}, r.Call.Latest)
 	case d.Span > 1: // The other shards' tombstones age only while the home finds that all shards serve.
 		c.addRemoval(d, RecentRemoval{Bars: BarsNone}, r.Call.Latest)
-	default:
-		c.endRemovals(d, Always.To)
 	}
 }
 
@@ -153,12 +200,10 @@ func (d *Dataset) hasJustRemoved(horizon logtypes.Time) bool {
 	return d.protection != nil && d.protection.removed != 0 && d.protection.removed >= horizon
 }
 
-// addRemoval goes by the call's arrival too, since the stamp may trail. One that takes all makes the earlier ones needless.
+// addRemoval goes by the call's arrival too, since the stamp may trail.
 func (c *Catalog) addRemoval(d *Dataset, r RecentRemoval, arrival logtypes.Time) {
 	r.Position, r.Time = c.Position, max(c.Time, arrival)
-	if r.Where == "" {
-		c.endRemovals(d, Always.To)
-	}
+	r.Taken = Interval{Always.From, r.Time + 1}
 	d.changeProtection(func(p *protection) { p.Recent = append(slices.Clip(p.Recent), r) })
 }
 
@@ -301,11 +346,14 @@ type AskRecentRemovals struct {
 	Horizon logtypes.Time
 	// HasJustRemoved is set within the key window of any delete or replacement, also of other events.
 	HasJustRemoved bool
+	// SampleTimes, which any shard knows, covers the samples that it had at any delete.
+	SampleTimes TimeRanges
 }
 
 func (q *AskRecentRemovals) answer(m *Machine) {
 	d := m.catalog.lookup(q.Dataset)
-	q.Removals, q.Version = cmp.Or(d.protection, &protection{}).Removals, d.Settings.Version
+	p := cmp.Or(d.protection, &protection{})
+	q.Removals, q.SampleTimes, q.Version = p.Removals, p.sampleTimes, d.Settings.Version
 	q.Horizon = m.horizon(cmp.Or(m.memories[q.Dataset], &memory{}), q.KeyWindow)
 	q.HasJustRemoved = d.hasJustRemoved(q.Horizon)
 }
@@ -320,6 +368,13 @@ func (q *AskRecentRemovals) reply(c *codec.Codec) {
 	codec.Number(c, &q.Version)
 	codec.Signed(c, &q.Horizon)
 	c.Flag(&q.HasJustRemoved)
+	q.SampleTimes.code(c)
+}
+
+func (r *NarrowRemoval) code(c *codec.Codec) {
+	r.Dataset.code(c)
+	codec.Number(c, &r.Delete)
+	r.Times.code(c)
 }
 
 func (r *NoteSamples) code(c *codec.Codec) {
@@ -337,6 +392,7 @@ func (r *Removals) code(c *codec.Codec) {
 		codec.Signed(c, &r.Time)
 		codec.Number(c, &r.Bars)
 		c.Require(r.Bars <= BarsTables)
+		r.Taken.code(c)
 		c.Text(&r.Where)
 		r.Meaning.code(c)
 	})
@@ -350,6 +406,7 @@ func (d *Dataset) protectionSection() codec.Section {
 	return codec.Optional(tagProtection, d.protection != nil, func(c *codec.Codec) {
 		p := codec.Pointee(c, &d.protection)
 		codec.Number(c, &p.lastDelete)
+		p.sampleTimes.code(c)
 		codec.Signed(c, &p.removed)
 		p.Removals.code(c)
 	})

@@ -42,6 +42,7 @@ func TestStoredHistoryOfProtection(t *testing.T) {
 	save(3, Stale, nil)
 	save(4, Applied, screen)
 	h.add(home, Applied, &Delete{Dataset: id, Where: "y", Key: Key{2}, KeyWindow: time.Hour, Meaning: Meaning{Dialect: 1}, Protects: true})
+	h.add(home, Applied, &NarrowRemoval{id, h.last, TimeRanges{{0, int64(start)}}})
 	save(5, Stale, screen)
 	screen = &Screened{Through: h.last}
 	save(6, Applied, screen)

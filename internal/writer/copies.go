@@ -40,10 +40,14 @@ type Bounds = map[logtypes.Shard]uint64
 
 // CopyDelete is FinishDelete for a delete that may have bounds.
 func (c *Client) CopyDelete(ctx context.Context, record shard.Delete, home Result, bounds Bounds) (Positions, error) {
-	return c.eachCopy(ctx, record, home, func(to logtypes.Shard, record shard.Delete) (logtypes.Position, error) {
+	positions, err := c.eachCopy(ctx, record, home, func(to logtypes.Shard, record shard.Delete) (logtypes.Position, error) {
 		record.BeforeHistory = bounds[to]
 		return c.copyDelete(ctx, to, record, home.First != 0)
 	})
+	if record.DropVersion == 0 {
+		c.narrowRemoval(ctx, record.Dataset, positions)
+	}
+	return positions, err
 }
 
 // ReceiptOfDelete is FinishDelete, but makes no copy. It returns ErrEarlierEpoch if one is missing.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -87,6 +88,33 @@ func (c *Client) recentRemovals(ctx context.Context, id shard.DatasetID) (shard.
 	return q, at, err
 }
 
+// narrowRemoval follows a delete that all of its shards have. Should it fail, the delete only bars more samples.
+func (c *Client) narrowRemoval(ctx context.Context, id shard.DatasetID, positions Positions) {
+	if len(positions) < 2 || !c.Protects() {
+		return
+	}
+	record := shard.NarrowRemoval{Dataset: id, Delete: positions[c.Layout.Home(id)]}
+	isWide := func(r shard.RecentRemoval) bool {
+		return r.Position == record.Delete && r.Bars.BarsSamples() && r.Taken.From == shard.Always.From
+	}
+	if home, _, err := c.recentRemovals(ctx, id); err != nil || !slices.ContainsFunc(home.Recent, isWide) {
+		return
+	}
+	shards := slices.Collect(maps.Keys(positions))
+	answers := make([]shard.AskRecentRemovals, len(shards))
+	err := ForEach(shards, func(i int, at logtypes.Shard) error {
+		answers[i] = shard.AskRecentRemovals{Dataset: id, KeyWindow: c.KeyWindow}
+		_, err := shard.Ask(ctx, c.Log, at, &answers[i])
+		return err
+	})
+	for _, q := range answers {
+		record.Times.AddAll(q.SampleTimes)
+	}
+	if err == nil {
+		_, _ = c.Append(ctx, c.Layout.Home(id), &record)
+	}
+}
+
 // readSampleScreen keeps the criteria of an earlier screen, which may be nil.
 func (c *Client) readSampleScreen(ctx context.Context, id shard.DatasetID, earlier *sampleScreen) (_ *sampleScreen, err error) {
 	s := &sampleScreen{criteria: map[logtypes.Position]func() (*engine.Criterion, error){}}
@@ -152,7 +180,7 @@ func (c *Client) applyScreen(ctx context.Context, s *sampleScreen, b *Block) (he
 	var removals []shard.RecentRemoval
 	for _, r := range s.Recent {
 		held = heldAcross(b, r)
-		mayBar := b.Upload.MinTime <= r.Time && r.Bars.BarsSamples() && !s.isUnderNewKeys(b, r)
+		mayBar := r.Taken.Meets(&b.Upload) && r.Bars.BarsSamples() && !s.isUnderNewKeys(b, r)
 		switch {
 		case r.Bars == shard.BarsTables:
 		case held != nil && r.Bars != shard.BarsMatching:
@@ -194,7 +222,7 @@ func (s *sampleScreen) search(ctx context.Context, b *Block, removals []shard.Re
 			return nil, nil, err
 		}
 		matched, isNew := len(rows), s.isUnderNewKeys(b, r)
-		rows = slices.DeleteFunc(rows, func(row uint32) bool { return isNew || times.Int(int(row)) > int64(r.Time) })
+		rows = slices.DeleteFunc(rows, func(row uint32) bool { return isNew || !r.Taken.Has(logtypes.Time(times.Int(int(row)))) })
 		if held := heldAcross(b, r); held != nil && len(rows) < matched {
 			return nil, held, nil
 		}

@@ -13,4 +13,4 @@
 
 **What is left.** The home must know that the dataset takes samples. It does if it has any itself, or if any were written under version 5. So a delete is not protected in a dataset of several partitions whose home has no samples, until the first write after the upgrade.
 
-**Cost.** A late sample that was never saved is left out too, if it matches the delete and is dated before it. The rest is on the design's page.
+**Cost.** A late sample that was never saved is left out too, if it matches the delete and lies within the times that the dataset had. The rest is on the design's page.

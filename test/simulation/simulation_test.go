@@ -5,6 +5,7 @@
 package simulation
 
 import (
+	"cmp"
 	"context"
 	"flag"
 	"fmt"
@@ -346,7 +347,31 @@ func (w *world) checkEverythingDrains() {
 		return err
 	})
 	time.Sleep(2 * time.Minute)
-	if left := w.blobs.Names(); len(left) > 2*shards {
+	w.checkIsLeft(w.strippedTombstones())
+	// The marks of deleted batches stay for the key window, and keep their shards in the read set.
+	time.Sleep(cmp.Or(w.keyWindow, time.Hour) + 10*time.Minute)
+	w.checkIsLeft(nil)
+}
+
+func (w *world) strippedTombstones() (names []string) {
+	for s := range logtypes.Shard(shards) {
+		q := shard.AskBlocks{Dataset: shard.DatasetID{Tenant: tenant.ID, Name: name}, First: shard.AllTimes.First, Last: shard.AllTimes.Last}
+		if _, err := shard.Ask(w.t.Context(), w.logs, s, &q); err != nil {
+			w.t.Error(err)
+		}
+		for _, t := range q.Found.Tombstones() {
+			if !t.IsWhole() {
+				names = append(names, t.Blob.Name(s))
+			}
+		}
+	}
+	return names
+}
+
+// checkIsLeft checks that nothing is, but for some tombstones.
+func (w *world) checkIsLeft(tombstones []string) {
+	left := slices.DeleteFunc(w.blobs.Names(), func(name string) bool { return slices.Contains(tombstones, name) })
+	if len(left) > 2*shards {
 		w.t.Errorf("%d blobs are left, more than two checkpoints a shard: %q", len(left), left)
 	}
 	for s := range logtypes.Shard(shards) {
@@ -355,7 +380,7 @@ func (w *world) checkEverythingDrains() {
 		}
 	}
 	d, err := w.query[0].Load().Describe(w.t.Context(), reader, name)
-	if err != nil || d.Blocks != 0 || len(d.Shards) != 1 {
+	if err != nil || d.Blocks != 0 || len(d.Shards) != 1 && tombstones == nil {
 		w.t.Errorf("left with %+v, %v", d, err)
 	}
 }
