@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -229,5 +230,17 @@ func TestFirstTryIsNeverCalledADuplicate(t *testing.T) {
 	}
 	if receipt, err := other.Ingest(t.Context(), acme, one(key)); err != nil || !receipt.Duplicate {
 		t.Fatalf("the second try got %+v, %v", receipt, err)
+	}
+}
+
+// WRI8.
+func TestANodeGathersNothingUntilItHasLoadedItsLimits(t *testing.T) {
+	c := newCluster(t)
+	gatherer, _, other := c.pair(func(cfg *Config, _ rpc.Config) { cfg.Loaded = func() error { return errors.New("starting") } })
+	before := lastArrival(gatherer)
+	_, err := other.Ingest(t.Context(), acme, one("k"))
+	c.must(err)
+	if spots, _ := c.saved(); len(spots["k"]) != 1 || lastArrival(gatherer).After(before) {
+		t.Errorf("the batch is saved at %v, or by the gatherer", spots["k"])
 	}
 }

@@ -9,9 +9,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/gateway/intake"
 	"github.com/lanternwatch/shardlog/internal/ingest"
 	"github.com/lanternwatch/shardlog/internal/quota"
+	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
 // sourcesWith is a timedSource for each number below count, with further members.
@@ -165,5 +167,33 @@ func TestAStoredSpanSucceedsBesideANewOneAfterValueBytesIsLowered(t *testing.T) 
 			t.Errorf("%v succeed", told)
 		}
 		f.wantOnce([]int{3, 4})
+	})
+}
+
+// RES1. The dataset is in a replay period, and a delete matches an event of each batch.
+func TestABatchThatSurvivedARollbackIsNotToldToComeAgain(t *testing.T) {
+	withNode(t, func(f *fleet, node *ledger) {
+		send := func(key string, n int) (ingest.Receipt, error) {
+			body := timedSource(0) + "\n" + timedSource(n)
+			return node.Ingest(f.arrive(), ingest.Tenant{ID: 1}, ingest.Request{Dataset: "d", Key: key, Body: strings.NewReader(body)})
+		}
+		millis := time.Now().UnixMilli()
+		uuid := fmt.Sprintf("%08x-%04x-7000-8000-000000000000", millis>>16, millis&0xffff)
+		orPanic(send("plain", 1))
+		orPanic(send(uuid, 2))
+		f.serve(3 * time.Hour)
+		f.deleteWhere(node, "id = 0")
+		for _, r := range []shard.Record{&shard.Suspend{Round: 1}, &shard.BeginEpoch{Round: 1, Epoch: 1, KeyWindow: time.Hour}, &shard.Resume{Round: 1}} {
+			f.appendTo(homeOfD, r)
+		}
+		if _, err := send("lost", 3); !apierr.Is(err, apierr.EpochRequired) {
+			t.Errorf("a batch that was not saved got %v", err)
+		}
+		if receipt, err := send("plain", 1); !receipt.Duplicate {
+			t.Errorf("a batch that survived got %v", err)
+		}
+		if _, err := send(uuid, 2); !apierr.Is(err, apierr.KeyExpired) {
+			t.Errorf("a batch under an old UUIDv7 got %v", err)
+		}
 	})
 }

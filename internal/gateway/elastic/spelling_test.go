@@ -14,6 +14,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/ingest"
 	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/test/fixture"
 )
 
 // spelt is a document whose _id and further members are given as JSON.
@@ -129,4 +130,24 @@ func TestALineCountsOnceWhateverStandsInForIt(t *testing.T) {
 			f.wantOnce([]int{1, 2, 3, 10, 11, 12, 13})
 		})
 	}
+}
+
+// A stored row is found only by the mark that it was given, so no later build may give these others.
+func TestStoredMarksOfIDs(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		for i, node := range []*ledger{f.addAtVersion4(), f.add(quota.Limits{})} {
+			for n, pair := range respellings {
+				f.send(node, pair[1].request(10*i+n))
+			}
+			orPanic(0, f.syslog(node, document(fmt.Sprint("bad", i), `{"b":1, "time":"never"}`)))
+		}
+		var lines []string
+		for _, e := range f.records()[homeOfD] {
+			if claim, isClaim := orPanic(shard.Decode(e.Record)).(*shard.Claim); isClaim {
+				lines = append(lines, fmt.Sprintf("%x", claim.Batches[0].Events))
+			}
+		}
+		fixture.Lines(t, "marks.txt", lines)
+	})
 }
