@@ -12,7 +12,6 @@ type keyGroup struct {
 	members []groupMember
 	// combinations has what each code stands for. Code zero has no value of any key.
 	combinations []combination
-	classes      vector.PerRow
 }
 
 type groupMember struct {
@@ -51,6 +50,8 @@ func (g *keyGroup) size() int {
 // number sets the rows' codes, and reports whether the scan may go on.
 func (g *keyGroup) number(s *vector.Scanner, all vector.Selection, codes *vector.PerRow) bool {
 	clear(codes[:])
+	classes := sparePerRow.Get()
+	defer sparePerRow.Put(classes)
 	taken := s.Taken
 	for i := range g.members {
 		m := &g.members[i]
@@ -66,14 +67,14 @@ func (g *keyGroup) number(s *vector.Scanner, all vector.Selection, codes *vector
 		for _, r := range rows {
 			greatest = max(greatest, codes[r%vector.ChunkRows])
 		}
-		m.table.pair(&g.classes, rows, codes, int(greatest)+1, m.keyCoder)
+		m.table.pair(classes, rows, codes, int(greatest)+1, m.keyCoder)
 		for _, pair := range m.table.pairs[len(m.combined):] {
 			m.combined = append(m.combined, uint32(len(g.combinations)))
 			g.combinations = append(g.combinations, combination{uint32(pair >> 32), uint32(i), uint32(pair)})
 		}
 		combined := m.combined
 		for _, r := range rows {
-			codes[r%vector.ChunkRows] = combined[g.classes[r%vector.ChunkRows]]
+			codes[r%vector.ChunkRows] = combined[classes[r%vector.ChunkRows]]
 		}
 	}
 	return true

@@ -67,8 +67,8 @@ type keyCoder struct {
 	// ranges has, by how many cuts lie below, one more than the code of such numbers, or zero.
 	ranges []uint32
 
-	// codes are those of the rows of the chunk.
-	codes vector.PerRow
+	// codes are those of the rows of the chunk. A scan borrows them.
+	codes *vector.PerRow
 }
 
 // len counts the codes so far.
@@ -103,11 +103,12 @@ func (c *keyCoder) codeOf(v value.Value) uint32 {
 
 // number sets the rows' codes, and reports whether the scan may go on.
 func (c *keyCoder) number(s *vector.Scanner, rows vector.Selection) bool {
+	borrowPerRow(&c.codes)
 	if c.width != 0 {
 		return c.numberCells(s, rows)
 	}
 	if c.group != nil {
-		return c.group.number(s, rows, &c.codes)
+		return c.group.number(s, rows, c.codes)
 	}
 	if !s.Load(c.slot.Slots) {
 		return false
@@ -134,11 +135,21 @@ func (c *keyCoder) number(s *vector.Scanner, rows vector.Selection) bool {
 		c.setAll(rows, value.Null)
 		return true
 	}
-	return c.memo.Classify(s, rows, &c.codes, func(fresh vector.Selection) {
+	return c.memo.Classify(s, rows, c.codes, func(fresh vector.Selection) {
 		for _, r := range fresh {
 			c.codes[r] = c.codeOf(s.Eval(c.slot, r))
 		}
 	})
+}
+
+// release follows a block.
+func (c *keyCoder) release() {
+	returnPerRow(&c.codes)
+	if c.group != nil {
+		for _, m := range c.group.members {
+			m.release()
+		}
+	}
 }
 
 func (c *keyCoder) setAll(rows vector.Selection, v value.Value) {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/lanternwatch/shardlog/internal/base/pool"
 	"github.com/lanternwatch/shardlog/internal/engine/vector"
 	"github.com/lanternwatch/shardlog/internal/sql"
 )
@@ -22,15 +23,32 @@ type classNode struct {
 	// pairTable numbers the pairs of a parent's class and a code.
 	pairTable
 
-	// rows are those of the chunk that the node takes, and classes are theirs.
+	// rows are those of the chunk that the node takes, and classes are theirs. A scan borrows those.
 	rows    vector.Selection
-	classes vector.PerRow
+	classes *vector.PerRow
 	// kept has the classes of a whole block's rows, if several use them. It is complete if numberedIn is the scan's number.
 	kept       *[]uint32
 	numberedIn int
 }
 
 var spareKept = sync.Pool{New: func() any { return new([]uint32) }}
+
+// A table of a small pane would otherwise be mostly these.
+var sparePerRow pool.Of[vector.PerRow]
+
+func borrowPerRow(into **vector.PerRow) {
+	if *into == nil {
+		*into = sparePerRow.Get()
+		clear((*into)[:])
+	}
+}
+
+func returnPerRow(from **vector.PerRow) {
+	if *from != nil {
+		sparePerRow.Put(*from)
+		*from = nil
+	}
+}
 
 // A classPass takes one table through one block.
 type classPass struct {
@@ -101,6 +119,7 @@ func (n *classNode) overflows() bool {
 
 // number sets the node's rows and classes for a chunk. It reports whether the scan may go on.
 func (n *classNode) number(p *classPass) bool {
+	borrowPerRow(&n.classes)
 	switch {
 	case n.parent == nil:
 		n.rows = p.all
@@ -111,7 +130,7 @@ func (n *classNode) number(p *classPass) bool {
 	case !n.parent.number(p):
 		return false
 	case n.coder == nil:
-		n.classes = n.parent.classes
+		*n.classes = *n.parent.classes
 		return n.filter(p)
 	}
 	n.rows = n.parent.rows
@@ -123,7 +142,7 @@ func (n *classNode) number(p *classPass) bool {
 		return false
 	}
 	p.Taken = taken
-	n.pair(&n.classes, n.rows, &n.parent.classes, n.parent.len(), n.coder)
+	n.pair(n.classes, n.rows, n.parent.classes, n.parent.len(), n.coder)
 	if n.kept != nil || p.shares && n.users > 1 {
 		if n.kept == nil {
 			n.kept = spareKept.Get().(*[]uint32)
@@ -181,6 +200,10 @@ func (n *classNode) noteNumbered(p *classPass) {
 
 // release follows a block.
 func (n *classNode) release() {
+	returnPerRow(&n.classes)
+	if n.coder != nil {
+		n.coder.release()
+	}
 	if n.kept != nil {
 		spareKept.Put(n.kept)
 		n.kept = nil

@@ -13,6 +13,8 @@ type pairTable struct {
 	// pairs has each class's parent, and 32 bits lower its code. All parents so far are below parents.
 	pairs   []uint64
 	parents int
+	// rows counts all that have been paired.
+	rows int
 	// direct has one more than each pair's class, or zero, at the parent shifted left by codeBits plus the code.
 	// Once that would have over maxDirect entries, slots is an open hash table of the pairs instead.
 	direct   []uint32
@@ -36,8 +38,8 @@ func (t *pairTable) size() int {
 
 // pair gives each row the class of its parent, which is below a bound, and its code.
 func (t *pairTable) pair(classes *vector.PerRow, rows vector.Selection, parents *vector.PerRow, bound int, coder *keyCoder) {
-	codes := &coder.codes
-	t.parents = max(t.parents, bound)
+	codes := coder.codes
+	t.parents, t.rows = max(t.parents, bound), t.rows+len(rows)
 	if !t.fitDirect(coder.len(), len(rows)) {
 		t.pairByHash(classes, rows, parents, codes)
 		return
@@ -93,7 +95,7 @@ func (t *pairTable) fitDirect(codes, rows int) bool {
 		return true
 	}
 	// Clearing a large table for a few rows, such as a merge has, would cost more than hashing them.
-	if size > min(maxDirect, 256*(len(t.pairs)+rows)) {
+	if size > min(maxDirect, 256*(len(t.pairs)+rows), 16*t.rows) {
 		t.direct = nil
 		return false
 	}

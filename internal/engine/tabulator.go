@@ -208,7 +208,7 @@ func (table *Table) add(s *vector.Scanner, standIn func(measure int, own agg.Agg
 		return
 	}
 	s.OneGroup, table.bytes = n.len() == 1, n.bytes()
-	s.GroupOf = n.classes
+	s.GroupOf = *n.classes
 	s.SetGrouped(n.rows)
 	table.events.Grow(n.len())
 	standIn(-1, &table.events).Add(s, n.rows, &s.GroupOf)
