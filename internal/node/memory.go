@@ -92,6 +92,7 @@ func (n *node) collectOften(goal heapGoal) {
 		return
 	}
 	debug.SetGCPercent(mostGarbagePercent)
+	goal.limit = float64(debug.SetMemoryLimit(-1))
 	n.tasks = append(n.tasks, func(ctx context.Context) error {
 		heap := []metrics.Sample{{Name: "/gc/cycles/total:gc-cycles"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/total:bytes"}}
 		for current, cycles := mostGarbagePercent, uint64(0); beat.Sleep(ctx, time.Second); {
@@ -117,6 +118,8 @@ const mostGarbagePercent = 60
 type heapGoal struct {
 	// inWaves is set if the live part often falls to a fraction, and soon rises again.
 	inWaves bool
+	// limit is the runtime's.
+	limit float64
 	bytes   float64
 	set     time.Time
 }
@@ -127,6 +130,8 @@ func (g *heapGoal) percent(now time.Time, live, scanned float64) int {
 	lately := g.bytes * math.Exp2(-now.Sub(g.set).Seconds()/halfLife.Seconds())
 	garbage := max(live/4, 8*scanned, 256<<20, lately-live)
 	percent := min(100*garbage/(live+1), mostGarbagePercent)
+	// Within that bound, a small heap that is full of pointers would be collected several times a second.
+	percent = max(percent, min(100*min(8*scanned, 512<<20, 0.9*g.limit-live)/(live+1), 200))
 	if g.inWaves {
 		percent = max(percent, 100*(lately-live)/(live+1))
 	}

@@ -63,3 +63,16 @@ func TestAHeapsGoalRisesAtOnceAndFallsSlowly(t *testing.T) {
 		}
 	}
 }
+
+func TestASmallHeapOfPointersMayUseTheRoomBelowItsLimit(t *testing.T) {
+	const mb = 1 << 20
+	for _, c := range []struct {
+		live, scanned, limit float64
+		want                 int
+	}{{350, 100, 896, 132}, {350, 100, 410, mostGarbagePercent}, {350, 10, 896, mostGarbagePercent}, {4000, 1000, 16000, mostGarbagePercent}, {100, 50, 16000, 200}} {
+		goal := heapGoal{limit: c.limit * mb}
+		if got := goal.percent(time.Now(), c.live*mb, c.scanned*mb); got != c.want {
+			t.Errorf("%+v allows %d%% of garbage", c, got)
+		}
+	}
+}
