@@ -393,6 +393,10 @@ func (r *run) takeSnapshot(ctx context.Context, s logtypes.Shard) error {
 // keepState makes a snapshot of the machine the backup's state of its shard. again says that it may have one already.
 func (r *run) keepState(ctx context.Context, s logtypes.Shard, position logtypes.Position, machine *shard.Machine, again bool) error {
 	r.setPin(s, position)
+	machine, err := r.withoutLostMarks(ctx, s, machine)
+	if err != nil {
+		return err
+	}
 	r.manifest.Positions[s], r.blocks[s] = position, machine.LiveBlocks()
 	if again {
 		r.manifest.Revisions[s]++ // pruning takes the state that this supersedes
@@ -405,6 +409,28 @@ func (r *run) keepState(ctx context.Context, s logtypes.Shard, position logtypes
 		}
 	}
 	return nil
+}
+
+// withoutLostMarks has the state say which of its tombstones are gone for good. They hold no events, so that is no reason to make no backup.
+func (r *run) withoutLostMarks(ctx context.Context, s logtypes.Shard, machine *shard.Machine) (*shard.Machine, error) {
+	byName := map[string]shard.BlobID{}
+	for _, id := range machine.StoredTombstones() {
+		byName[id.Name(s)] = id
+	}
+	if len(byName) == 0 {
+		return machine, nil
+	}
+	names, lost := slices.Sorted(maps.Keys(byName)), map[shard.BlobID]bool{}
+	conditions, _ := blob.Survey(ctx, r.from.Blobs, shard.BlobPrefixOf(s), names) // Without an answer, each is copied or fails the run.
+	for i, condition := range conditions {
+		if condition == blob.Lost || condition == blob.Deleted {
+			lost[byName[names[i]]] = true
+		}
+	}
+	if len(lost) == 0 {
+		return machine, nil
+	}
+	return machine.WithoutMarksOf(lost)
 }
 
 // discardStates follows a run that made no backup. No later run can use them, and in a place that

@@ -127,3 +127,31 @@ func TestTheRepeatOfASourcesDeleteGetsItsFirstAnswerAtAnyWidth(t *testing.T) {
 		})
 	}
 }
+
+// COR2. The stamps say that the try is alive, and its end lies beyond its life, as one that wrong clocks have dated does.
+func TestATryThatOutlivedItsLifeUndoesNoEndWhileStampsTrail(t *testing.T) {
+	for _, end := range []string{"drop", "forget"} {
+		simtime.Test(t, func(t *testing.T) {
+			c := newCluster(t)
+			c.trailStamps()
+			slow, n := c.datingNode(0), c.datingNode(0)
+			c.send(slow, one("first"))
+			// The try is received and dated, and then stands still on its way to its gatherer.
+			r, held := part("s", 0, 1, 0), slow.memory.Reserve(acme.ID)
+			defer held.Release()
+			late := newBatch(t.Context(), acme, shard.DatasetID{Tenant: acme.ID, Name: "logs"}, &r, held)
+			c.must(slow.receive(t.Context(), late, &r))
+			c.send(n, part("s", 0, 1, 0))
+			time.Sleep(2 * shortWindow)
+			if end == "drop" {
+				c.must(n.Drop(keyed(t, "k"), acme, "logs"))
+			} else {
+				c.must(n.ForgetSource(keyed(t, "k"), acme, "logs", "s"))
+			}
+			if _, err := slow.answer(t.Context(), late); err == nil {
+				t.Error("the late try was saved")
+			}
+			c.wantOnce("s 0")
+		})
+	}
+}

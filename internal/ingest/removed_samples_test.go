@@ -8,9 +8,11 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
 	"github.com/lanternwatch/shardlog/internal/clock/clocktest"
 	"github.com/lanternwatch/shardlog/internal/event/samples"
+	"github.com/lanternwatch/shardlog/internal/idempotency"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
@@ -133,6 +135,24 @@ func TestADeleteBarsNoSampleOfATimeThatTheDatasetNeverHad(t *testing.T) {
 			}
 		})
 	}
+}
+
+// COR5.
+func TestADeleteThatALeaptClockDatedBarsNoLaterSample(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		d, old, wrong := newSpreadDataset(t), time.Now().Add(-time.Minute), time.Now().Add(2*time.Hour)
+		d.must(d.resize(t.Context(), 1))
+		d.wantSaved(d.n, "", old, 1, "a")
+		d.wantSaved(d.n, "", wrong, 1, "a")
+		date := idempotency.Date{Earliest: logtypes.TimeOf(wrong), Latest: logtypes.TimeOf(wrong), Life: time.Minute}
+		_, err := d.n.datasets.Append(t.Context(), d.n.datasets.Layout.Home(d.id), &shard.Delete{
+			Dataset: d.id, Where: "id = 'a'", KeyWindow: time.Hour, Call: shard.NewCall(date, acme.ID, "delete", "", "", ""), Protects: true,
+		})
+		d.must(err)
+		time.Sleep(time.Second)
+		d.wantSaved(d.n, "", time.Now(), 1, "a")
+		d.wantSaved(d.n, "", old, 0, "a")
+	})
 }
 
 func TestADroppedDatasetsSamplesCanBeLoadedAgainAtOnce(t *testing.T) {

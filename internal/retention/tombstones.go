@@ -76,7 +76,7 @@ func (n *Node) lookAtTombstones(ctx context.Context, v worker.View, d worker.Dat
 		first = min(first, t.Deleted.Add(v.KeyWindow))
 	}
 	for _, r := range d.RecentRemovals() {
-		first, erasure = min(first, r.Time.Add(v.KeyWindow)), min(erasure, d.ErasureDue(r))
+		first, erasure = min(first, r.Stamp.Add(v.KeyWindow)), min(erasure, d.ErasureDue(r))
 	}
 	c := chore{"end tombstones", v.Shard, d.ID}
 	if first == never || !due(max(min(first, erasure), n.resting[c])) {

@@ -52,8 +52,9 @@ type SampleKey struct {
 // A RecentRemoval is a delete, a replacement or a drop.
 type RecentRemoval struct {
 	Position logtypes.Position
-	Time     logtypes.Time
-	Bars     Bar
+	// Stamp is its record's, by which it ages. Time is no earlier than its call's arrival either, since stamps may trail.
+	Stamp, Time logtypes.Time
+	Bars        Bar
 	// Taken covers the times of the samples that it bars. That is all up to Time, until it is known which times the dataset had.
 	Taken Interval
 	// Where and Meaning are set if it BarsMatching or BarsTables.
@@ -200,9 +201,8 @@ func (d *Dataset) hasJustRemoved(horizon logtypes.Time) bool {
 	return d.protection != nil && d.protection.removed != 0 && d.protection.removed >= horizon
 }
 
-// addRemoval goes by the call's arrival too, since the stamp may trail.
 func (c *Catalog) addRemoval(d *Dataset, r RecentRemoval, arrival logtypes.Time) {
-	r.Position, r.Time = c.Position, max(c.Time, arrival)
+	r.Position, r.Stamp, r.Time = c.Position, c.Time, max(c.Time, arrival)
 	r.Taken = Interval{Always.From, r.Time + 1}
 	d.changeProtection(func(p *protection) { p.Recent = append(slices.Clip(p.Recent), r) })
 }
@@ -212,14 +212,14 @@ func (d *Dataset) ErasureDue(r RecentRemoval) logtypes.Time {
 	if r.Where == "" {
 		return Always.To
 	}
-	return r.Time.Add(d.Settings.ErasureBound() / 4)
+	return r.Stamp.Add(d.Settings.ErasureBound() / 4)
 }
 
 // endRemovals drops those from before a time, and erases the conditions that are due. It reports whether there were any.
 func (c *Catalog) endRemovals(d *Dataset, before logtypes.Time) (changed bool) {
 	var kept []RecentRemoval
 	for _, r := range d.RecentRemovals() {
-		hasEnded, isDue := r.Time < before, d.ErasureDue(r) <= c.Time
+		hasEnded, isDue := r.Stamp < before, d.ErasureDue(r) <= c.Time
 		if r.Where != "" && (hasEnded || isDue) {
 			c.noteTextDropped()
 			r.Where, r.Meaning = "", Meaning{}
@@ -389,6 +389,7 @@ func (r *Removals) code(c *codec.Codec) {
 	c.Flag(&r.TakesSamples)
 	codec.List(c, &r.Recent, func(c *codec.Codec, r *RecentRemoval) {
 		codec.Number(c, &r.Position)
+		codec.Signed(c, &r.Stamp)
 		codec.Signed(c, &r.Time)
 		codec.Number(c, &r.Bars)
 		c.Require(r.Bars <= BarsTables)

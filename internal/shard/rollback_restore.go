@@ -157,7 +157,8 @@ func (m *Machine) Rewind(now, witnessed logtypes.Time, all []*Machine) {
 			back(&d.protection.removed)
 		}
 		for i := range d.RecentRemovals() {
-			back(&d.RecentRemovals()[i].Time, &d.RecentRemovals()[i].Taken.To)
+			r := &d.RecentRemovals()[i]
+			back(&r.Stamp, &r.Time, &r.Taken.To)
 		}
 		for i := range d.Retired {
 			back(&d.Retired[i].Time)

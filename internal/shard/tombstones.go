@@ -166,7 +166,7 @@ func (r *StripTombstones) apply(c *Catalog) Verdict {
 		times.Add(t.Times, 1)
 		deleted = max(deleted, t.Deleted)
 		if r.Lost {
-			d.addTombstones([]Upload{{Blob: t.Blob.Unstored(), Rows: t.Rows}}, t.Times, t.Deleted)
+			d.tombstones.set(append(d.Tombstones(), t.lost()))
 		}
 	}
 	d.addTombstones(r.Outputs, times[0], deleted)
@@ -180,6 +180,35 @@ func (r *StripTombstones) code(c *codec.Codec) {
 	c.Flag(&r.Lost)
 	codec.Number(c, &r.ListVersion)
 	c.Require(len(r.Inputs) > 0 && !(r.Lost && len(r.Outputs) > 0))
+}
+
+// lost returns what stands for a tombstone whose marks are gone.
+func (t *Tombstone) lost() *Tombstone {
+	return &Tombstone{Upload: Upload{Blob: t.Blob.Unstored(), Rows: t.Rows}, Times: t.Times, Deleted: t.Deleted}
+}
+
+// StoredTombstones returns the blobs of all the datasets' tombstones.
+func (m *Machine) StoredTombstones() (blobs []BlobID) {
+	for _, d := range m.catalog.datasets {
+		blobs = append(blobs, BlobsOf(d.storedTombstones())...)
+	}
+	return blobs
+}
+
+// WithoutMarksOf returns a copy of the state, for a backup, in which the marks of some tombstones could not be kept.
+func (m *Machine) WithoutMarksOf(lost map[BlobID]bool) (*Machine, error) {
+	copied := NewMachine(m.catalog.layout, m.catalog.shard)
+	if err := copied.Restore(m.Snapshot(nil)); err != nil {
+		return nil, err
+	}
+	for _, d := range copied.catalog.datasets {
+		for i, t := range d.Tombstones() {
+			if lost[t.Blob] {
+				d.Tombstones()[i] = t.lost()
+			}
+		}
+	}
+	return copied, nil
 }
 
 // storedTombstones returns the blobs of a dataset's tombstones.

@@ -3,6 +3,7 @@ package writer
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
@@ -16,6 +17,25 @@ import (
 // Date returns the date of ctx's request, or refuses one that is too old.
 func (c *Client) Date(ctx context.Context) (idempotency.Date, error) {
 	return c.Clock.Date(ctx, clock.LifeFor(c.KeyWindow))
+}
+
+// lapseLate voids the batches that have outlived their lives by the agreed time. A shard goes by stamps, which may trail, and takes
+// an end that lies beyond a try's life for one that wrong clocks have dated. So this must follow whatever a try has read of such ends.
+func (c *Client) lapseLate(batches []shard.Batch) []shard.Batch {
+	if c.Clock == nil {
+		return batches
+	}
+	now := c.LogTime()
+	if !slices.ContainsFunc(batches, func(b shard.Batch) bool { return b.Date.IsLate(now) }) {
+		return batches
+	}
+	batches = slices.Clone(batches)
+	for i, b := range batches {
+		if b.Date.IsLate(now) {
+			batches[i].Date = b.Date.Lapsed()
+		}
+	}
+	return batches
 }
 
 func (c *Client) AskCall(ctx context.Context, at logtypes.Shard, call shard.Call) (shard.AskCall, logtypes.Position, error) {

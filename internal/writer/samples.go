@@ -15,6 +15,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/engine"
+	"github.com/lanternwatch/shardlog/internal/idempotency"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
@@ -79,12 +80,18 @@ func (c *Client) screenSamples(ctx context.Context, id shard.DatasetID, b *Block
 	return nil, errCannotCheck(errors.New("the dataset's settings keep changing"))
 }
 
-// recentRemovals leaves out those whose key windows have ended.
+// recentRemovals leaves out those whose key windows have ended, and takes back the times that have not come.
 func (c *Client) recentRemovals(ctx context.Context, id shard.DatasetID) (shard.AskRecentRemovals, logtypes.Position, error) {
 	q := shard.AskRecentRemovals{Dataset: id, KeyWindow: c.KeyWindow}
 	at, err := shard.Ask(ctx, c.Log, c.Layout.Home(id), &q)
 	horizon := deleteHorizon(q.Horizon, c.KeyWindow)
-	q.Recent = slices.DeleteFunc(q.Recent, func(r shard.RecentRemoval) bool { return r.Time < horizon })
+	q.Recent = slices.DeleteFunc(q.Recent, func(r shard.RecentRemoval) bool { return r.Stamp < horizon })
+	now := c.LogTime()
+	for i := range q.Recent {
+		if r := &q.Recent[i]; r.Time > now.Add(idempotency.RepeatAfter) { // Clocks had leapt ahead, which its stamp doubted.
+			r.Time, r.Taken.To = r.Stamp, min(r.Taken.To, r.Stamp+1)
+		}
+	}
 	return q, at, err
 }
 

@@ -148,7 +148,7 @@ func (c *Client) Save(ctx context.Context, id shard.DatasetID, to logtypes.Shard
 			c.Discard(ctx, to, record.Block.Blob)
 			return Saved{Conflicts: conflicts}, err
 		}
-		record.Witnessed = c.Clock.Witnessed()
+		record.Witnessed, record.Batches = c.Clock.Witnessed(), c.lapseLate(record.Batches)
 		result, err := c.Append(ctx, to, &record)
 		if err != nil {
 			return Saved{}, err

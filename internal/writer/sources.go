@@ -109,7 +109,7 @@ func (c *Client) Advance(ctx context.Context, id shard.DatasetID, to logtypes.Sh
 		return Saved{}, err
 	}
 	defer end()
-	result, err := c.Append(ctx, to, &shard.Advance{Dataset: id, Batch: b})
+	result, err := c.Append(ctx, to, &shard.Advance{Dataset: id, Batch: c.lapseLate([]shard.Batch{b})[0]})
 	switch {
 	case err != nil:
 		return Saved{}, err

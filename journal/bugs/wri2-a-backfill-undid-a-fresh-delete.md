@@ -9,7 +9,7 @@
 
 **Cause.** The lookup for a batch's mark counted only visible rows, and only blocks with ids left tombstones. A document without a time got no lookup once its claim had had its window.
 
-**Fix.** Every mark stands for its event until a key window after the delete, so every block with marks leaves a tombstone. `finalize` flags the blocks that earlier releases stored, since those did not say whether they have marks. For a key window after a removal, ids without times are looked for among the rows that it took.
+**Fix.** Every mark stands for its event until a key window after the delete, so every block with marks leaves a tombstone. `finalize` flags the blocks that earlier releases stored, since those did not say whether they have marks. The first fix had missed them, as two outside tests showed (OPE5 and COR4). For a key window after a removal, ids without times are looked for among the rows that it took.
 
 **What is left.** A request with neither ids nor times is new once its own key window has ended, also just after a delete. That is [NT1](nt1-held-up-outside.md)'s case. A shard that is down during `finalize` does not flag its older blocks until `finalize` is run again.
 
