@@ -49,7 +49,7 @@ These are one story, oldest first.
 | [Partial answers without the home shard](partial-answers-without-the-home-shard.md) | A survey of all other shards stands in for the home's reply. | Stands. |
 | [Polls of rules](rule-polls.md) | Only seven nodes read a shard's rules, and willingness rests on finished work. | Stands. |
 | [Targets that may not know](targets-that-may-not-know.md) | Mark what holds as untold, and resolve a silent node's notices blindly. | Stands. |
-| [Named targets and `apply`](as-code.md) | One record retargets all of a name's rules. Settings change in two steps, around the rules that need them. | Stands. |
+| [Named targets and `apply`](as-code.md) | One record retargets all of a name's rules. Settings change in two steps, around the rules that need them. | **Removed** by e13f7e70. The code is in 36845d6e. |
 | [Templates in rules](alert-templates.md) | Use Prometheus's package, behind a rewrite and a budget. | Stands. |
 
 ## SQL and clients
@@ -57,6 +57,7 @@ These are one story, oldest first.
 | Page | Decision | Since then |
 | --- | --- | --- |
 | [Definitions](definitions.md) | Bind derived fields and weights into the plan. Keep a state for each binary digit of the weights. | Stands. |
+| [Bounds on PromQL](promql-bounds.md) | Make Prometheus's engine yield, stop, and pay for what it makes. | Stands. |
 | [The front end](sql-front-end.md) | PostgreSQL's own parser, behind a guard. | Stands. Metering made evaluation interruptible. |
 | [Quoted literals and dialects](quoted-literals-and-dialects.md) | A quoted literal takes the type of what it meets. A stored delete keeps its dialect. | Stands. |
 | [Known fields](known-fields.md) | Remember fields until the dataset is dropped, and refuse unknown ones. | Stands. |
@@ -86,7 +87,7 @@ These are one story, oldest first.
 | [TLS and the first page](tls-and-the-page.md) | One certificate for each machine. A page without libraries. | TLS stands. The page was **replaced** by the next. |
 | [The web page](the-page.md) | Libraries under the same content policy. Series are cut on the server. | Stands. |
 | [Right figures on the page](right-figures-on-the-page.md) | A grammar for searches, one copy of each question, an age on every live value, and revisions for edits. | Stands. |
-| [Comparing and sizing](comparing-and-sizing.md) | An earlier period is the same query asked again. Bytes by field come from a priority sample of headers. | Stands. |
+| [Comparing and sizing](comparing-and-sizing.md) | An earlier period is the same query asked again. Bytes by field come from a priority sample of headers. | **Removed** by e13f7e70. The code is in 36845d6e. |
 | [Planning again](planning-again.md) | Plan a query again when a field's values call for it. | Stands. |
 | [Only what was shown](only-what-was-shown.md) | A load gives only the answer to its present inputs, and every change names the version on the screen. | Stands. |
 | [Parquet page by page](parquet-pages.md) | Walk the pages, and use parquet-go only for encodings and codecs. | Stands. |
@@ -133,6 +134,7 @@ These are one story, oldest first.
 | --- | --- | --- |
 | [Compaction against deletes](compaction-against-deletes.md) | A compaction commits past a delete, and is not redone. | Stands. Its schedule of erasure was **replaced** by the next page. |
 | [Lazy erasure](lazy-erasure.md) | Erase within a set time, a week by default, and the delete's text too. | Stands. |
+| [Deleted samples](deleted-samples.md) | A delete's condition and time stand for the samples that it took, for a key window. | Stands. |
 | [Deletion vectors](deletion-vectors.md) | Search for a delete's rows once, and save them. | Stands. |
 | [Keeping summaries](keeping-summaries.md) | The shard carries each summary's list of blocks through compaction, and deleted rows are saved beside it. | Stands. |
 | [Answering from summaries](summaries.md) | Keep a table for each set of fields that is in use, and read it with the engine. | Stands. |
@@ -205,6 +207,7 @@ These are one story, oldest first.
 | [Reads with witnesses](reads-with-witnesses.md) | The client asks the sequencer and a follower at once, so a read takes one round trip. | Stands. |
 | [Relieving a full host](relieving-a-full-host.md) | Its ingest node stops gathering batches, and its queries stay. | Stands. |
 | [Real machines](real-machines.md) | What runs on many machines showed, up to 40M events/s. | Findings. [Scaling](runs/scaling.md) has the runs. |
+| [The list of open bugs](open-bugs.md) | The README lists them, and copies of their scripts show them. Some limits may be bugs. | Stands. |
 | [The benchmark](benchmark.md) | Events are a pure function of a seed, so the oracle keeps none. | Stands. |
 | [The checker](checker.md) | Record what clients see under faults, and judge it against the contract. | Stands. |
 | [Tests that fail by chance](tests-that-fail-by-chance.md) | Repeat tests under load, and mend the cause. Never retry a test. | Stands. |
@@ -222,6 +225,7 @@ These are one story, oldest first.
 | [The check of ticks, summaries and metrics](runs/check-of-ticks-summaries-and-metrics.md) | An independent check of those, of receipt files and tombstones, and of an upgrade from c1638c7 |
 | [The check of witnesses, table views and shared scans](runs/check-of-witnesses-table-views-and-shared-scans.md) | An independent reading of those, and a record of clients under faults and partitions |
 | [The check at the end of the round](runs/check-at-the-end-of-the-round.md) | An independent record of clients under power cuts, damage and upgrades, with the scenarios, 300 processes and the scripts of earlier bugs |
+| [Outside tests of the fixes after fe104f07](runs/outside-tests-after-fe104f07.md) | Three models' finds in the core, the clients and the operator's tools |
 | [The check of rare paths](runs/check-of-rare-paths.md) | Six default paths under the fault checker, each with a planted bug |
 | [Reference runs after table views](runs/reference-after-table-views.md) | Old and new builds in turn. `steady` is dearer than c1638c7, and half of `fleet` swings |
 | [Reference runs after the cheaper cold start](runs/reference-after-cold-start.md) | `steady` costs about what c1638c7 does. The new build's runs of `whale` were cut off |

@@ -285,7 +285,7 @@ On f12d92f only the rows above ran: neither the checker nor the 102 reproduction
 
 ## The fourth independent check of 5 January 2027, on df25c77
 
-**No promise was broken in these runs,** which were not aimed at the [known issues](../../docs/known-issues.md). The scripts named are not in the repository.
+**No promise was broken in these runs,** which were not aimed at the [known issues](../../README.md#known-issues). The scripts named are not in the repository.
 
 | Command | Commit | Cores, data | Verdict |
 | --- | --- | --- | --- |

@@ -37,7 +37,7 @@ const (
 	fullHost      = "--faults=full-host,kill --then=kill-all --hold=2s --duration=20s --no-erasure"
 	robbedHost    = "--faults=robbed-host,kill --then=kill-all --hold=2s --duration=20s --no-erasure"
 	wideQueries   = "--faults=kill,cut-minority,pause --hold=2s --duration=40s --no-erasure --shards=64 --ease=3 --require=query_wide_turns_total"
-	// widerQueries has failed as "fresh" on five busy cores, which docs/known-issues.md lists.
+	// widerQueries has failed as "fresh" on five busy cores, which the README's known issues list.
 	widerQueries = "--faults=kill,cut-minority,pause --hold=2s --duration=40s --no-erasure --shards=128 --require=query_wide_turns_total"
 	longScrapes  = scrapes + " --duration=30s --long-scrapes --require=ingest_routed_sample_batches_total"
 	// lateResends lasts for several lives of a key.

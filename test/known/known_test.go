@@ -1,4 +1,4 @@
-// Package known shows open bugs that need many processes or whole cores. docs/known-issues.md lists them.
+// Package known shows open bugs that need many processes or whole cores. The README's known issues list them.
 package known
 
 import (

@@ -1,0 +1,47 @@
+# The list of open bugs
+
+At fe104f07 the manual said that its page of known issues had every open bug. A model's reading of the project's own records found that it did not (ADM117). Some bugs were only in the journal, and some had become "limits" although their pages named a fix. Outside tests then found about a hundred more.
+
+So [the README](../README.md#known-issues) now has the one list, and that page is gone. The ids that begin with ADM are from that reading. Those without a page are described only by their line in the README.
+
+## Limits that became bugs again
+
+A case is a limit only if no fix is possible. These have a fix in sight that was not built, so they left [the limits](../docs/limits.md), whatever the status on their pages says: KN14, KN15's notice, KN23, KN26, KN32's fourth case, KN34, KN36, KN39, KN46, KN55, KN65, SK2, TD1, FS1's token, FS2 and ADM103.
+PUB9 is argued to be a limit, and stays a bug until someone else has checked that.
+
+## Limits with an unanswered objection
+
+These stay in the limits for now, since each suggested fix seems to drop new events or refuse ordinary use in the other history, or is a feature. **Nobody has answered the objections, and no fix was tried.** One that can't be answered is an open bug, and ranks with the losses.
+
+| Id | The case | The objection |
+| --- | --- | --- |
+| KN8 | A deleted document comes back if it is resent after the key window | The argument holds only after erasure. Marks could be honoured until `erase_within` ends |
+| KN8, SHP2 | Events without ids count twice in a new batch | A time finer than a millisecond already identifies a request. It could identify each event |
+| NT1, PRB1, HLD2, SND1, THR1 | An event without a time counts again after the key window | With an id or a key, its mark could be looked up while its row is stored |
+| KN3 | `send` saves a half-written last line | It could hold back a last line without a line end |
+| KN4 | `send` skips a new file with a saved one's events, and exits 0 | It could fail and name the flags, as it does for a CSV |
+| CNX5 | Stray quotes swallow rows | It could name every cell that spans lines |
+| DRV8 | A cut line in a Kafka message swallows the next event | A flag could say that each line is one event |
+| CK2, KN25 | A rollback undoes later deletes and revocations | Each could be copied to the backup's place as it is made |
+| REV1 | A lost drop can't be repeated exactly | A drop's reply could have positions too |
+| A7 | A disk's clone takes the blob store over | The machine's identity could be noted |
+| ADM101 | Events from before cluster version 4 count twice when they are resent | Row 82 of the promises has no such exception, and no argument was given |
+| ADM104 | The greater of two values counts, and a tail shows a retried sample again | For tails there is no argument. An exact retry could be dropped by its hash |
+
+## Tests that are looser, or missed a bug
+
+| Id | What |
+| --- | --- |
+| ADM142 | The expected failures of KN8, SHP2, NT1, PRB3, ZAP4 and KN35 were removed or rewritten |
+| ADM143 | Rows of the promises were weakened. [The list](../docs/promise-list.md#rows-that-were-weakened) now says so |
+| ADM144 | The checker trusted a restored cluster's `now()`. It has bounded that again since |
+| ADM145, ADM146 | One test accepts a tail that missed events, and another no longer changes a limit (0cb3866a) |
+| ADM147, ADM148, ADM149 | One test no longer sees whether a repair wakes a query, tokens may end 40 s late after a rewind, and the judge excuses an end without a notice after a long cut |
+| ADM150 | The lane `hosts` got twice the cores, and has not run all faults at full load |
+| ADM151, ADM152, ADM153 | Bounds were raised: on a timer's wait, on a thin stream's unsummarized rows, and on holds in ingest |
+| ADM154, ADM155, ADM156 | Tests date samples 10 s back, and use twice a limit in place of one more. Three that failed by chance were changed, and look as strict |
+| ADM157 to ADM160 | Planted bugs were missed, or not shown to be caught: a leak by a reused id, stale reads, a missing shard in PromQL, and three in views |
+| ADM161 | The search for erased values can't see into summaries' tables, and the checker has no loss that needs a salvage |
+| ADM162 | Outside checks of summaries, marks and samples have reached few faults of disks and clocks, and not S3 |
+
+KN64, KN66, KN69, KN71 and KN73 have no page. The project's history has one line for all of them, with no run, log or command, so there is nothing to repeat. They were not tried.
