@@ -14,7 +14,7 @@
 
 **What stays.** A delete must reach its shards within the life of a call, which is at most 2 minutes, so that a late try can't strike after its repeat.
 
-**Two gaps in the first fix,** which a model's outside test found. The pool of connections gives up on a silent node after 4 s, and that ended the count (CLI4). A node is now pinged again until it answers, refuses the connection, or the time is up. And the Go client gave a delete without a timeout only the 15 s of a try (CLI3).
+**Three gaps in the first fix,** which a model's outside test found. The pool of connections gives up on a silent node after 4 s, and that ended the count (CLI4). A node is now pinged again until it answers, refuses the connection, or the time is up. And the Go client gave a delete without a timeout only the 15 s of a try (CLI3). And `shardlog delete --timeout` sent a timeout that fe104f07's nodes refuse (OPE6). It now sends one only after a count of over 10 s, and `TestUpgradesFromTheLastReleaseAndBack` runs it against them.
 
 **The same elsewhere.** The other calls that take a caller's timeout are queries, which already had one deadline. The fixed timeouts of writes and of changes to datasets bound calls that take none.
 

@@ -3,6 +3,8 @@ package upgrade
 import (
 	"fmt"
 	"net/http"
+	"os"
+	"os/exec"
 	"runtime"
 	"strings"
 	"testing"
@@ -30,6 +32,7 @@ func TestUpgradesFromTheLastReleaseAndBack(t *testing.T) {
 	l.awaitProgress()
 	calls := &tour{fleet: f}
 	calls.visitHosts()
+	calls.deleteByCommand(current)
 
 	roll := func(binary string, latest version.Cluster, hosts ...string) {
 		for _, host := range hosts {
@@ -120,4 +123,16 @@ func (o *tour) checkAndUndo(admin *client.Client) {
 	must(o.t, api.ForgetSource(ctx, "kept", "s"))
 	must(o.t, api.DropDataset(ctx, "dropped"))
 	must(o.t, admin.RevokeToken(ctx, "acme", o.token.ID))
+}
+
+// deleteByCommand is OPE6: the new command's flags must work before any host is upgraded.
+func (o *tour) deleteByCommand(binary string) {
+	harness.Eventually(o.t, "the command deletes", func() error {
+		command := exec.Command(binary, "delete", "kept", "visit = 0", "--yes", "--timeout=2m")
+		command.Env = append(os.Environ(), "SHARDLOG_URL=http://"+frontOf(o.hosts[0]), "SHARDLOG_TOKEN="+o.token.Token)
+		if out, err := command.CombinedOutput(); err != nil {
+			return fmt.Errorf("%w: %s", err, out)
+		}
+		return nil
+	})
 }

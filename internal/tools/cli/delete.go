@@ -27,8 +27,12 @@ type Delete struct {
 	Key          string        `help:"Finish the delete that was begun under this idempotency key."`
 	Positions    string        `placeholder:"JSON" help:"Repeat a delete that a restore or an accepted loss undid, and take only what it took. Give the positions that it printed, or @FILE for a file that has them."`
 	Acknowledged string        `hidden:""`
-	Timeout      time.Duration `help:"How long counting the events may take, and then the delete with its checks. By default the count has 5 minutes, and the delete 30 s."`
+	Timeout      time.Duration `default:"5m" help:"How long counting the events may take. If that is slow, the delete and its checks have as long."`
 }
+
+// A delete makes its count's checks twice, so past slowCount it needs more than the default time.
+// Only then is it given a timeout, which a node of cluster version 4 refuses.
+const slowCount = 10 * time.Second
 
 // Run prints the count and the positions to standard output, and everything else to standard error.
 func (c *Delete) Run(ctx context.Context) error {
@@ -44,8 +48,12 @@ func (c *Delete) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	d := client.Deletion{Where: c.Where, Force: c.Force, Positions: first, Key: c.Key, Timeout: c.Timeout}
-	matches, err := api.CountMatches(ctx, c.Dataset, d, cmp.Or(c.Timeout, 5*time.Minute))
+	d := client.Deletion{Where: c.Where, Force: c.Force, Positions: first, Key: c.Key}
+	began := time.Now()
+	matches, err := api.CountMatches(ctx, c.Dataset, d, c.Timeout)
+	if time.Since(began) > slowCount {
+		d.Timeout = c.Timeout
+	}
 	switch refusal, refused := errors.AsType[*client.Error](err); {
 	case err == nil:
 		fmt.Printf("%s events match in %s\n", humanize.Comma(matches.Matched), c.Dataset)
