@@ -72,7 +72,8 @@ func (n *Node) answerIfRepeat(ctx context.Context, b *batch, refusal error) (Rec
 		return n.answerIfForgotten(ctx, b, refusal)
 	}
 	isSame := func() bool {
-		return first.IsOf(b.Content, b.Tail) || b.earlier != nil && b.earlier.Matches(first.Content, first.Tail)
+		hasAll := b.keyIsHash && b.selection == 0 && first.IsOf(wholeSelection, idempotency.SelectionTail) // as answerAllRepeats says it
+		return hasAll || first.IsOf(b.Content, b.Tail) || b.earlier != nil && b.earlier.Matches(first.Content, first.Tail)
 	}
 	if b.rows == 0 || !isSame() && b.mayHashAgain() { // It may have been refused before it was parsed.
 		b.dropBlock()
