@@ -105,18 +105,29 @@ func (d *Driver) writeScrapes(rng *rand.Rand, l *lane, scrapes ...history.Scrape
 	}
 	var reply []byte
 	d.call(&op, r, &reply)
-	if rejected := rejectedPoints.FindSubmatch(reply); rejected != nil {
-		leftOut = int(number(string(rejected[1])))
+	rejected := rejectedPoints.FindSubmatch(reply)
+	if rejected != nil {
+		leftOut = int(number(string(rejected[1]))) - history.SampleSeries*otherEditions(scrapes)
 	}
 	// Every delete is of the first scrapes, so the count says which were left out.
 	copies := len(samples) / len(scrapes) / history.SampleSeries
 	if k := leftOut / copies; k > 0 && k <= len(scrapes) && leftOut%copies == 0 && bytes.Contains(reply, []byte("a delete")) {
 		op.Sampling.LeftOutBelow = 1 + slices.SortedFunc(slices.Values(scrapes), func(a, b history.Scrape) int { return a.Number - b.Number })[k-1].Number
-	} else if leftOut > 0 || bytes.Contains(reply, []byte("partialSuccess")) {
+	} else if leftOut != 0 || rejected == nil && bytes.Contains(reply, []byte("partialSuccess")) {
 		op.Status, op.Message = http.StatusInternalServerError, string(reply)
 	}
 	d.record.Add(&op)
 	l.scraper.exists.CompareAndSwap(false, op.OK())
+}
+
+// otherEditions counts the scrapes that follow another edition of theirs. OTLP tells of those, though the greater is saved.
+func otherEditions(scrapes []history.Scrape) (count int) {
+	for _, s := range scrapes {
+		if first := slices.IndexFunc(scrapes, func(o history.Scrape) bool { return o.Number == s.Number }); scrapes[first] != s {
+			count++
+		}
+	}
+	return count
 }
 
 var rejectedPoints = regexp.MustCompile(`"rejectedDataPoints":\s*"?(\d+)`)
