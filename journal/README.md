@@ -126,6 +126,7 @@ These are one story, oldest first.
 | [A budget for hedges](hedge-budget.md) | Reads of blobs are hedged only out of a budget, and no node is left alone while all are slow. | Stands. |
 | [Slow peers](slow-peers.md) | Eject a blob node or a gatherer that answers but is slow, for longer each time. | Stands. |
 | [Marks](marks.md) | Each row carries what identifies it. Claims and receipts are a cache, and doubt means looking in the blocks. | Stands. |
+| [One identity](one-identity.md) | An event is identified by what was sent, and every trace of it is asked before a refusal. | Stands. |
 | [Tombstones](tombstones.md) | The marks of deleted rows live in blobs for a key window, and lookups read them. | Stands. |
 
 ## Deletes and background work

@@ -45,3 +45,15 @@ These stay in the limits for now, since each suggested fix seems to drop new eve
 | ADM162 | Outside checks of summaries, marks and samples have reached few faults of disks and clocks, and not S3 |
 
 KN64, KN66, KN69, KN71 and KN73 have no page. The project's history has one line for all of them, with no run, log or command, so there is nothing to repeat. They were not tried.
+
+## Expected failures
+
+A bug that an outside script showed has a copy of that script in `test/known/testdata`, which runs as an expected failure. CI leaves the scripts out: several take minutes, gigabytes or loop devices, and would starve the lanes beside them. It checks only that the README lists each script's id. The other bugs with a test use `isolate.ExpectFailure` in their own packages.
+
+**These open bugs have no expected failure.** Where an id's main case is fixed, it is the rest that has none.
+
+- BCK1, CI15, CON3, COR2, DIA1, FS1, HIS2, KN15, KN27, KN35, KN39, KN55, KN64, KN65, KN66, KN69, KN71, KN73, LIM4, LIM5, NP5, NZ2, OUT3, PUB9, RE1, RES2, RES4, RES9, RG6, ROW1, RSV1, SJ2, STO1, TEA20, WEB1, WEB2, WEB3, WEB4, WEB5, WEB6, WEB7, WEB8, WEB9, WRI1, WRI2, WRI6.
+- ADM102, ADM103, ADM105, ADM106, ADM107, ADM108, ADM109, ADM110, ADM111, ADM112, ADM113, ADM114, ADM115, ADM118, ADM119, ADM120, ADM121, ADM122, ADM123, ADM124, ADM125, ADM126, ADM127, ADM128, ADM129, ADM130, ADM131, ADM132, ADM133, ADM134, ADM135, ADM136, ADM137.
+- The line on query nodes with busy cores, which has no id.
+
+The scripts of FLO3 and S13 failed at fe104f07. Each held in one run at f3a77262, where S13's was just at its bar of 25 MiB. No fix names FLO3, so it stays listed.

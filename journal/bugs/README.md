@@ -6,32 +6,42 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 
 ## Found since fe104f07
 
-The open ones that have no page are in [the known issues](../../README.md#known-issues). These are fixed, and have no page yet: WRI1, WRI3, WRI4, WRI5, WRI6, WRI8, PUB1, RES1 (431636ba); RES8, OPE1 (53b0e8d6); OPE4 (67abee22); PGR3, PGR4, PGR8, USR1, USR2, PUB3, HIS4 (1be9b57b); BND2, BND12, EXT6, PUB4, PUB5, PUB6, PUB7, PUB8, USR3, RES7 (e59a1923); PGR5, PGR6, RES6 (292455a0); ADM139 (a145a287). RES5 can no longer happen, since this build never runs below cluster version 4.
+The open ones that have no page are in [the known issues](../../README.md#known-issues). These are fixed, and have no page yet: PGR3, PGR4, PGR8, USR1, USR2, PUB3, HIS4 (1be9b57b); BND2, BND12, EXT6, PUB4, PUB5, PUB6, PUB7, PUB8, USR3, RES7 (e59a1923); PGR5, PGR6, RES6 (292455a0); ADM139 (a145a287). RES5 can no longer happen, since this build never runs below cluster version 4.
 
 | Id | Bug | Kind | Status |
 | --- | --- | --- | --- |
 | [CLI1](cli1-points-at-one-instant.md) | OTLP points at just the same instant still merged in silence | loss, in no release | fixed |
+| [COR5](cor5-a-leapt-clock-barred-new-samples.md) | A delete under a leapt clock barred new samples | lost samples, whose sender was told | fixed |
 | [EXT4](ext4-remote-write-of-the-other-version.md) | Remote write of the other version got 204 | loss | fixed |
 | [EXT7](ext7-streams-in-one-series.md) | Distinct OTLP streams of one request became one sample | loss | fixed |
 | [PUB2](pub2-points-own-job.md) | Points that differed in their own `job` were merged in silence | loss | fixed |
 | [RES2](res2-a-repeat-took-resent-documents.md) | A repeated delete took documents that were acknowledged after the restore | loss | fixed from cluster version 5, but for the other order |
 | [RES3](res3-a-repeat-changed-its-meaning.md) | A repeated delete changed its meaning | loss | fixed |
+| [COR2](cor2-a-late-try-passed-a-drop-while-stamps-trailed.md) | A held batch of a source passed a drop while stamps trailed | deleted data returns, and a double count | fixed for a try that a node holds before its record is sent |
 | [EXT3](ext3-map-order-splits-series.md) | The order of a map's keys split an OTLP series | double count | fixed |
 | [OPE3](ope3-labels-change-at-finalize.md) | OTLP points got other labels from `finalize` on | double count, in no release | fixed, but for maps |
 | [ADM102](adm102-a-resent-sample-undid-its-delete.md) | A sample that was sent again undid its delete | deleted data returns | fixed from cluster version 5 |
 | [HIS2](his2-a-paused-node-brought-samples-back.md) | A paused ingest node brought deleted samples back | deleted data returns | fixed from cluster version 5 |
 | [RES4](res4-a-replayed-replacement-undid-a-delete.md) | A replayed replacement brought deleted rows back | deleted data returns | fixed from cluster version 5 |
 | [WRI2](wri2-a-backfill-undid-a-fresh-delete.md) | Events without ids came back right after their delete | deleted data returns | fixed for events that have an id or a time |
+| [WRI6](wri6-a-retry-of-repeats-undid-a-drop.md) | A retry brought dropped documents back, if its first try had only repeats | deleted data returns | fixed |
 | [WRI7](wri7-an-outage-ended-tombstones.md) | Replaced documents came back after an outage of some shards | deleted data returns | fixed |
 | [WRI9](wri9-an-expiry-ended-a-deletes-protection.md) | An expiry ended a delete's protection | deleted data returns | fixed, and for a block that expires whole from cluster version 5 |
 | [WRI10](wri10-a-held-resend-outlived-its-tombstone.md) | A held resend outlived its tombstone | deleted data returns | fixed |
 | [CI](ci-door-test-waited-for-a-request-that-passed.md) | A test of the door waited for ever for a request that had passed it | wrong test | fixed |
 | [EXT2](ext2-reused-steps-change-an-answer.md) | Reused steps changed a range query's answer | wrong answer | fixed |
 | [EXT9](ext9-absent-value-saved-as-zero.md) | An OTLP point without a value was saved as 0 | wrong answer | fixed |
+| [OPE1](ope1-a-skipped-version-was-not-recorded.md) | After a full stop that skipped a release, the active version was recorded nowhere | wrong answer, in no release | fixed |
 | [PGR1, PGR2](pgr1-pgr2-a-time-had-two-values.md) | On the PostgreSQL port a time had two values | wrong answer | fixed |
+| [PUB1](pub1-spelling-decided-a-repeat.md) | A document with an `_id` counted twice if it was spelt another way | wrong answer | fixed |
 | [PUB9](pub9-pair-of-prometheus-servers.md) | Two Prometheus servers that write one series give a wrong rate | wrong answer | argued to be a limit, and not yet checked by another |
+| [RES1](res1-a-surviving-batch-was-told-to-come-again.md) | After a rollback, a batch that survived got 409, and the manual's next step counted it twice | wrong answer | fixed |
+| [RES8](res8-a-loss-undid-finalize.md) | An accepted loss could undo `finalize`, and documents with ids then counted twice | wrong answer | fixed |
 | [RES11](res11-spared-events-were-called-deleted.md) | Events that a repeat had spared were reported as deleted | wrong answer | fixed |
 | [USR7](usr7-metadata-counted-as-bad.md) | Prometheus's metadata counted as bad batches | wrong answer | fixed |
+| [WRI1](wri1-a-raised-limit-doubled-a-request.md) | A request without ids counted twice once a limit was raised | wrong answer | fixed |
+| [WRI3](wri3-a-stand-in-counted-twice.md) | A syslog line with an id counted twice if it left a stand-in | wrong answer | fixed |
+| [WRI8](wri8-a-starting-gatherer-saved-repeats.md) | An ingest node that had just started saved stored and deleted events again | wrong answer | fixed |
 | [BND1](bnd1-symbol-copied-before-reserved.md) | A remote write of 2 MiB took 2 GiB | crash | fixed |
 | [BND4](bnd4-promql-patterns-unbounded.md) | PromQL's patterns took gigabytes | crash | fixed |
 | [BND5](bnd5-made-series-not-charged.md) | `count_values` took a query node past its memory | crash | fixed |
@@ -43,12 +53,16 @@ The open ones that have no page are in [the known issues](../../README.md#known-
 | [BND9](bnd9-symbols-read-at-each-use.md) | One tenant's remote writes stopped all others' | outage | fixed |
 | [DUR1](dur1-a-restart-beside-a-hung-disk.md) | A restart beside a hung disk stopped the logs until the hang ended | outage | fixed |
 | [LIM1](lim1-slow-log-nodes-were-hung-up-on.md) | Clients hung up on slow log nodes, and asked everything again | outage | fixed |
+| [OPE4](ope4-a-refused-build-marked-its-folders.md) | A host that was tried on a build too new for its cluster could not go back | outage, in no release | fixed |
+| [RES9 and OPE7](res9-a-lost-tombstone-failed-every-backup.md) | A lost tombstone failed every backup | outage | fixed for backups |
 | [RES10](res10-a-dead-host-of-three.md) | A dead host of three could not be replaced by a new one | outage | fixed |
+| [WRI4](wri4-a-request-in-parts-got-503-for-ever.md) | A `_bulk` that was saved in parts got 503 at every try after the key window | outage | fixed |
 | [BND11](bnd11-label-over-16-mib.md) | A label of 16 MiB made PromQL say 500 | other broken promise | fixed |
 | [DES1, DES2](des1-des2-a-deletes-steps-had-their-own-timeouts.md) | A delete's steps had timeouts of their own | refusal of ordinary use | fixed |
 | [EXT10](ext10-remote-write-in-seconds.md) | Remote write in seconds landed in 1970 | other broken promise | fixed, but for the time 0 |
 | [HIS1](his1-promql-timeout-without-retry-after.md) | A PromQL timeout was 503 without `Retry-After` | other broken promise | fixed |
 | [USR4](usr4-client-drops-promql-errors.md) | The Go client dropped the code of PromQL's errors | other broken promise | fixed |
+| [WRI5](wri5-a-stored-batch-was-refused-at-a-quota.md) | After the key window, the repeat of a stored batch was 422 at a quota | broken promise | fixed |
 
 ## Found since c1638c7
 
