@@ -88,6 +88,8 @@ type node struct {
 	gauge pressure.Gauge
 	// anyHistory is log for the recovery itself, which goes on when a log's history changes.
 	anyHistory log.Log
+	// setLogImpaired is logclient.Client.SetImpaired.
+	setLogImpaired func(bool)
 	// stop ends the node's run, as a signal does.
 	stop context.CancelCauseFunc
 	// notifyPolicy says where alerts may go.

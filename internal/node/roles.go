@@ -101,7 +101,7 @@ func (n *node) beIngest() error {
 	role := ingest.New(cfg, n.logger, n.metrics)
 	n.add(role)
 	n.handovers = append(n.handovers, role.Leave)
-	n.watchFitness(func(context.Context, bool) {})
+	n.watchFitness(func(context.Context, bool) { n.setLogImpaired(n.impaired.Load()) })
 	ingestMembers.watch(n, role.SetMembers)
 	n.watchOverrides(cluster.Ingest, role.SetOverrides)
 	role.SetCompactors(compactorNames.founders(n.file))

@@ -93,7 +93,7 @@ func (n *node) connectLog() {
 		cfg.Rest = hurriedFollowRest
 	}
 	client := logclient.New(cfg, n.logger, n.metrics)
-	n.closers = append(n.closers, func() { client.Close() })
+	n.closers, n.setLogImpaired = append(n.closers, func() { client.Close() }), client.SetImpaired
 	// The founders may all be gone by now, so look for the control log on later nodes too.
 	client.SetMembers(logMembers.listed(n.file))
 	logMembers.watch(n, client.SetMembers)

@@ -43,6 +43,8 @@ type call struct {
 	inquiry *inquiry
 	// unproven is set once witnesses have failed to bear a reply out.
 	unproven bool
+	// isGivenBack is set if it was ended because the node is impaired.
+	isGivenBack bool
 	// about is set for a question, which has no caller and never goes to the silent node.
 	about *silence
 }
@@ -50,6 +52,9 @@ type call struct {
 func (k *call) err() error {
 	switch k.reply.Status {
 	case 0: // no reply
+		if k.isGivenBack {
+			return fmt.Errorf("%w: %s: this node cannot reach it, and others can", log.ErrUnavailable, nameOf(k.Shard))
+		}
 		return fmt.Errorf("%w: %w", log.ErrUnavailable, rpc.ErrClosed)
 	case protocol.StatusGap:
 		return &log.GapError{Shard: k.Shard, Trimmed: k.reply.Position}
@@ -172,6 +177,9 @@ func (c *Client) retry(k *call, why string) {
 	}
 	k.tries++
 	k.why = why
+	if k.tries > questionTries && c.giveBack(k) {
+		return
+	}
 	if k.tries <= 2 { // a redirect or a dead node: the next try is likely to work
 		c.dispatch(k)
 		return

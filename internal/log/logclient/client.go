@@ -65,6 +65,7 @@ type Client struct {
 	resting    map[*call]struct{} // subscriptions that are at no node
 	// witnessesSilentAt is when a read last gave up waiting for them.
 	witnessesSilentAt time.Time
+	impaired          bool // see SetImpaired
 	lastID            uint64
 	pace              pace
 	rule              topology.Rule

@@ -55,6 +55,11 @@ func (c *Client) askAbout(n *node) {
 		n.silence = s
 		c.goroutines.Go(func() { c.seekRoute(s) })
 	}
+	if c.impaired {
+		for _, k := range n.pending {
+			c.giveBack(k)
+		}
+	}
 	if shard, ok := c.someLogAt(n); ok {
 		// Each begins at another replica, since the first may be silent too.
 		c.dispatch(&call{Request: protocol.Request{Op: protocol.OpCommitted, Shard: shard}, about: s, guesses: s.questions, unproven: true})

@@ -2,6 +2,7 @@ package logclient
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"net"
 	"sync"
@@ -157,6 +158,34 @@ func TestASilentNodeIsLeftOnceThereIsABetterWay(t *testing.T) {
 				time.Sleep(time.Second)
 				if follows := s.follows.Load(); follows != subscriptions {
 					s.t.Errorf("%d subscriptions were made again, want %d", follows, subscriptions)
+				}
+			})
+		})
+	}
+}
+
+// HIS3: an ingest node that knew that it was impaired kept other nodes' batches for 15 s.
+func TestAnImpairedNodeGivesBackOnlyTheCallsThatAreStuck(t *testing.T) {
+	for name, fault := range map[string]func(*stage){
+		"the sequencer is silent": func(s *stage) { s.wakesAt = time.Now().Add(time.Hour) },
+		"none is found":           func(s *stage) { s.sequencer = "one that nobody knows" },
+	} {
+		t.Run(name, func(t *testing.T) {
+			onStage(t, func(s *stage) {
+				s.SetImpaired(true)
+				s.locked(func() { s.wakesAt = time.Now().Add(time.Second) })
+				s.expectAppend(2 * time.Second)
+
+				s.SetImpaired(false)
+				s.locked(func() { fault(s) })
+				const verdictAfter = 6 * time.Second
+				began := time.Now()
+				time.AfterFunc(verdictAfter, func() { s.SetImpaired(true) })
+				ctx, cancel := context.WithTimeout(s.t.Context(), 15*time.Second)
+				defer cancel()
+				_, err := s.Append(ctx, 0, nil)
+				if late := time.Since(began) - verdictAfter; !errors.Is(err, log.ErrUnavailable) || late < 0 || late > time.Second {
+					s.t.Errorf("%v after the verdict it got %v", late, err)
 				}
 			})
 		})
