@@ -96,6 +96,7 @@ func (c *Client) List(parent context.Context, prefix, after string, limit int) (
 	}
 	listing := merge(pages, limit)
 	listing.Incomplete, listing.Partial = !suffice(conclusive), len(pages) < len(v.nodes)
+	listing.Few = 3*len(pages) < len(v.nodes)
 	return listing, nil
 }
 

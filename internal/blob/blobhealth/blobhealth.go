@@ -183,6 +183,9 @@ func (m *Monitor) probeReads(ctx context.Context) ([]string, error) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	page, err := m.Store.List(ctx, probePrefix, "", 100)
+	if page.Few { // The host's own node answers even if no other can be called.
+		return nil, fmt.Errorf("%w: few of its nodes answer", blob.ErrUnavailable)
+	}
 	// Names sort by time. A newer one may be another node's probe, whose put a delete would fail.
 	old := probeName(time.Now().Add(-time.Minute))
 	var leftovers []string

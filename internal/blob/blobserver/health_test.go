@@ -1,0 +1,26 @@
+package blobserver
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/blob/blobhealth"
+)
+
+// DUR2: a query node that could call only its own host's blob node took the store for readable.
+func TestAStoreOfWhichFewNodesAnswerCannotBeRead(t *testing.T) {
+	c := newCluster(t, 4, 3, testPace)
+	for _, n := range c.nodes[2:] {
+		n.stop()
+	}
+	if page, err := c.client.List(t.Context(), "", "", 1); err != nil || page.Few {
+		t.Errorf("half of the nodes give %+v, %v", page, err)
+	}
+	c.nodes[1].stop()
+	monitor := blobhealth.New(c.client, blobhealth.Config{ProbeEvery: time.Second})
+	go monitor.Run(t.Context())
+	c.eventually("the store is probed", monitor.Ready)
+	if monitor.Problem() == nil {
+		t.Error("one node of four passes for the store")
+	}
+}
