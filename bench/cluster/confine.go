@@ -28,43 +28,64 @@ func (c *Cluster) MoveTo(cores string) (restore func() error, err error) {
 }
 
 func (c *Cluster) move(choose func(cores string) (string, error)) (restore func() error, err error) {
-	before := map[int]string{}
-	restore = func() (err error) {
-		for pid, cores := range before {
-			err = errors.Join(err, setCores(pid, cores))
-		}
-		return err
-	}
+	var there, back []string
 	for _, node := range c.Nodes {
 		process, err := c.Process(node.Name)
 		if err != nil {
-			return nil, errors.Join(err, restore())
+			return nil, err
 		}
-		out, err := exec.Command("taskset", "-p", "-c", strconv.Itoa(process.Pid)).Output()
+		pid := strconv.Itoa(process.Pid)
+		out, err := exec.Command("taskset", "-p", "-c", pid).Output()
 		_, cores, _ := strings.Cut(strings.TrimSpace(string(out)), ": ")
 		to, unfit := choose(cores)
 		if err != nil || unfit != nil {
-			return nil, fmt.Errorf("%s: %w", node.Name, errors.Join(err, unfit, restore()))
+			return nil, fmt.Errorf("%s: %w", node.Name, errors.Join(err, unfit))
 		}
-		before[process.Pid] = cores
-		if err := setCores(process.Pid, to); err != nil {
-			return nil, errors.Join(err, restore())
-		}
+		there, back = append(there, pid, to), append(back, pid, cores)
+	}
+	restore, err = prepareMove(back)
+	if err != nil {
+		return nil, err
+	}
+	move, err := prepareMove(there)
+	if err == nil {
+		err = move()
+	}
+	if err != nil {
+		return nil, errors.Join(err, restore())
 	}
 	return restore, nil
 }
 
-// setCores goes over the threads twice, since some begin or end meanwhile. That also makes a pass fail now and then.
-func setCores(pid int, cores string) error {
-	var err error
-	for try, passes := 0, 0; passes < 2; try++ {
-		if try == 10 {
-			return fmt.Errorf("moving process %d to cores %s: %w", pid, cores, err)
-		}
-		err = exec.Command("taskset", "-a", "-p", "-c", cores, strconv.Itoa(pid)).Run()
-		if err == nil {
-			passes++
-		}
+// moveScript waits for the end of its input. It goes over each process's threads twice, since
+// some begin or end meanwhile. That also makes a pass fail now and then.
+const moveScript = `read -r _
+status=0
+while [ $# -gt 0 ]; do
+	passes=0
+	for _ in 1 2 3 4 5 6 7 8 9 10; do
+		taskset -a -p -c "$2" "$1" >/dev/null 2>&1 && passes=$((passes + 1))
+		[ $passes = 2 ] && break
+	done
+	[ $passes = 2 ] || { echo "cannot move process $1 to cores $2"; status=1; }
+	shift 2
+done
+exit $status`
+
+// prepareMove takes pairs of a pid and its cores. The move itself opens no file, since
+// a generator has used up all that it may open in just the collapse that a shortage is to cause.
+func prepareMove(pidsAndCores []string) (move func() error, err error) {
+	var complaints strings.Builder
+	mover := exec.Command("sh", append([]string{"-c", moveScript, "sh"}, pidsAndCores...)...)
+	mover.Stdout = &complaints
+	input, err := mover.StdinPipe()
+	if err != nil {
+		return nil, err
 	}
-	return nil
+	return func() error {
+		if err := errors.Join(input.Close(), mover.Wait()); err != nil {
+			return fmt.Errorf("%w: %s", err, &complaints)
+		}
+		return nil
+	}, mover.Start()
 }
