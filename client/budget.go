@@ -2,7 +2,7 @@ package client
 
 import "sync"
 
-// A client may answer one refusal for load by trying another address at once for each callsPerRetry of its calls, and savedRetries in a row.
+// A client may answer one refusal by trying another address at once for each callsPerRetry of its calls, and savedRetries in a row.
 const callsPerRetry, savedRetries = 10, 10
 
 // retryBudget keeps a client from multiplying its tries while a cluster is overloaded. The zero value is full.

@@ -269,8 +269,9 @@ func (c *Client) do(ctx context.Context, k call, reply any) error {
 		mayHaveWritten = mayHaveWritten || !k.isRead && !untrusted && !neverConnected(err) && (!refused || refusal.Status >= 500)
 		hopeless := distrusts == tries && tries >= len(to.urls)
 		if (!refused || refusal.passes(k)) && !hopeless {
-			// Past the budget, a write that was refused for load waits, and then goes the same way. Another address would only pass it on.
-			staysPut := refused && refusal.Status == http.StatusTooManyRequests && !k.isRead && !to.retries.spend()
+			// Past the budget, a refused call waits. A write that was refused for load then goes the same way. Another address would only pass it on.
+			isPastBudget := refused && !to.retries.spend()
+			staysPut := isPastBudget && refusal.Status == http.StatusTooManyRequests && !k.isRead
 			if steered && !staysPut && ctx.Err() == nil && (k.isRead || time.Now().Before(giveUp)) {
 				tries-- // The usual address has not had its turn.
 				continue
@@ -281,7 +282,7 @@ func (c *Client) do(ctx context.Context, k call, reply any) error {
 				to.current.CompareAndSwap(at, at+1)
 			}
 			var wait time.Duration
-			if staysPut || tries%len(to.urls) == 0 { // or every address has had its turn
+			if isPastBudget || tries%len(to.urls) == 0 { // or every address has had its turn
 				wait, backoff = backoff, min(2*backoff, 2*time.Second)
 				if refused {
 					wait = max(wait, refusal.retryAfter)

@@ -50,6 +50,8 @@ type backend struct {
 	inFlight atomic.Int32
 	probing  atomic.Bool
 	slow     atomic.Bool
+	// replies counts the calls that it has answered.
+	replies atomic.Uint64
 
 	mu sync.Mutex
 	// calls ends when the node is given up on, and is then replaced.
@@ -80,6 +82,9 @@ func (b *backend) send(t http.RoundTripper, r *http.Request) (*http.Response, er
 	if neverConnected(err) && r.Context().Err() == nil {
 		b.set(silent)
 	}
+	if err == nil {
+		b.replies.Add(1)
+	}
 	if err == nil && reply.Header.Get(httpserver.CordonHeader) != "" {
 		b.set(notReady)
 	}
@@ -88,6 +93,7 @@ func (b *backend) send(t http.RoundTripper, r *http.Request) (*http.Response, er
 
 func (b *backend) probe(ctx context.Context, timeout time.Duration, starved func(cluster.Member) bool) {
 	defer b.probing.Store(false)
+	replies := b.replies.Load()
 	suspect := time.AfterFunc(suspectAfter, func() { b.set(silent) })
 	probeCtx, cancel := withStarvedTimeout(ctx, timeout, time.Now().Add(starvedTimeout), func() bool { return starved(b.member) })
 	defer cancel()
@@ -102,7 +108,8 @@ func (b *backend) probe(ctx context.Context, timeout time.Duration, starved func
 	default:
 		b.set(silent)
 	}
-	if err != nil && context.Cause(probeCtx) == errSilent {
+	// A node that answers calls is only busy. To send the rest elsewhere would have them done twice.
+	if err != nil && context.Cause(probeCtx) == errSilent && b.replies.Load() == replies {
 		b.mu.Lock()
 		defer b.mu.Unlock()
 		b.abandon()

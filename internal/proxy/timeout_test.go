@@ -66,6 +66,37 @@ func TestAWriteWaitsForAStarvedNodeAndNotForAPausedOne(t *testing.T) {
 	}
 }
 
+// LIM2: a late probe had every waiting call sent again, though the node was answering them.
+func TestCallsStayWithANodeThatAnswersSomeThoughItsProbeIsLate(t *testing.T) {
+	t.Parallel()
+	held, probed := make(chan struct{}), make(chan struct{})
+	members := []cluster.Member{{Name: "a", Role: cluster.Query, HTTP: serve(t, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		switch r.URL.Path {
+		case "/readyz":
+			<-r.Context().Done()
+		case "/v1/query":
+			close(held)
+			<-probed
+		}
+	}))}}
+	p := New(members, members, nil, quiet)
+	url := "http://" + serve(t, p)
+	go func() {
+		defer close(probed)
+		<-held
+		p.pool(cluster.Query).backends[0].probe(t.Context(), time.Millisecond, func(cluster.Member) bool {
+			if reply, err := http.Get(url + "/v1/datasets"); err == nil {
+				reply.Body.Close()
+			}
+			return false
+		})
+		time.Sleep(50 * time.Millisecond) // in which the call would be given up
+	}()
+	if status, reply := post(t, url+"/v1/query", nil); status != http.StatusOK {
+		t.Errorf("got %d %s", status, reply)
+	}
+}
+
 // ND5
 func TestAScrapeWaitsForAStarvedNodeUnlessItsCallerCannot(t *testing.T) {
 	t.Parallel()
