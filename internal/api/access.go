@@ -108,6 +108,9 @@ func (s *server) asTenant(route string, scopes []access.Scope, call grantCall) f
 
 func (s *server) authorize(r *http.Request, anyOf ...access.Scope) (control.Grant, error) {
 	token, err := Bearer(r)
+	if err == nil && s.Reads != nil { // An ingest node has its door for that.
+		err = httpserver.RefuseLate(r.Context())
+	}
 	if err != nil {
 		return control.Grant{}, err
 	}

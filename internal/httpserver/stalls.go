@@ -42,6 +42,8 @@ type datingListener struct {
 	closeOnce sync.Once
 	// drained is the last stretch in which the accept queue was seen empty. It belongs to Accept.
 	drained *stretch
+	// These are when the accept queue was last seen long, and a sender to have left it, if ever: see crowd.go.
+	crowdedAt, abandonedAt atomic.Pointer[time.Time]
 
 	mu      sync.Mutex
 	pulsed  time.Time
@@ -109,7 +111,7 @@ func (l *datingListener) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		if l.poller != nil && isAbandoned(accepted, l.TCPListener) {
+		if l.isAbandoned(accepted) {
 			accepted.Close()
 			continue
 		}
@@ -130,13 +132,6 @@ func (l *datingListener) Accept() (net.Conn, error) {
 		l.mu.Unlock()
 		return c, nil
 	}
-}
-
-// isAbandoned reports whether a connection's sender gave up while it waited in a long queue. To serve such connections
-// would keep the queue long, so that the next senders give up too. One that has only closed its half sends its request again.
-func isAbandoned(conn *net.TCPConn, listener *net.TCPListener) bool {
-	const longQueue, longWait = 64, 400 * time.Millisecond
-	return socket.Backlog(listener) >= longQueue && socket.PeerLeft(conn, longWait)
 }
 
 func (l *datingListener) Close() error {

@@ -21,8 +21,8 @@ func infoOf(socket syscall.Conn) (info unix.TCPInfo) {
 // Backlog returns how many connections wait for a TCP listener to accept them, or zero if that is unknown.
 func Backlog(listener syscall.Conn) int { return int(infoOf(listener).Unacked) }
 
-// PeerLeft reports whether a TCP connection's peer has closed its side, and has sent nothing for so long.
-func PeerLeft(conn syscall.Conn, silentFor time.Duration) bool {
+// Silence returns how long a TCP connection's peer has sent nothing, and whether it has closed its side.
+func Silence(conn syscall.Conn) (lasted time.Duration, peerLeft bool) {
 	info := infoOf(conn)
-	return (info.State == unix.BPF_TCP_CLOSE_WAIT || info.State == unix.BPF_TCP_CLOSE) && time.Duration(info.Last_data_recv)*time.Millisecond >= silentFor
+	return time.Duration(info.Last_data_recv) * time.Millisecond, info.State == unix.BPF_TCP_CLOSE_WAIT || info.State == unix.BPF_TCP_CLOSE
 }

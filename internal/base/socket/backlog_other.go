@@ -10,5 +10,5 @@ import (
 // Backlog is unknown here.
 func Backlog(syscall.Conn) int { return 0 }
 
-// PeerLeft is never known here.
-func PeerLeft(syscall.Conn, time.Duration) bool { return false }
+// Silence is never known here.
+func Silence(syscall.Conn) (lasted time.Duration, peerLeft bool) { return 0, false }

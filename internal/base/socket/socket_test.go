@@ -133,11 +133,12 @@ func TestAListenersBacklogAndAPeerThatHasLeftAreSeen(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer far.Close()
-	if Backlog(listener) != 0 || PeerLeft(far, 0) {
+	if _, left := Silence(far); Backlog(listener) != 0 || left {
 		t.Error("a connection that is accepted and open counts as waiting, or as left")
 	}
 	near.Close()
-	if _, err := far.Read(make([]byte, 1)); err != io.EOF || !PeerLeft(far, 0) || PeerLeft(far, time.Hour) {
-		t.Errorf("after its peer has left, a read gives %v, and PeerLeft %v", err, PeerLeft(far, 0))
+	_, err = far.Read(make([]byte, 1))
+	if lasted, left := Silence(far); err != io.EOF || !left || lasted >= time.Hour {
+		t.Errorf("after its peer has left, a read gives %v, and Silence %v and %v", err, lasted, left)
 	}
 }
