@@ -102,3 +102,19 @@ func TestStoredHistoryOfRepeatedEvents(t *testing.T) {
 	h.add(home, Late, &Delete{Dataset: id, Where: "x", Key: Key{1}, KeyWindow: window, Before: 1, Repeat: true, BeforeHistory: 1, Unmatched: TimeRanges{{5, 6}}, Protects: true})
 	fixture.Lines(t, "repeated.history", h.lines)
 }
+
+func TestACheckpointHasBothSectionsOfAProtection(t *testing.T) {
+	h, id := newStoredHistory(t), DatasetID{Tenant: 7, Name: "requests"}
+	home := h.layout.Home(id)
+	h.add(home, Applied, &Data{Dataset: id, Batches: []Batch{{}}, Block: h.upload(1, 0, time.Second), KeyWindow: window})
+	h.add(home, Applied, &Delete{Dataset: id, Where: "x", Key: Key{1}, KeyWindow: window, Protects: true})
+	h.add(home, Applied, &NoteRepeated{Dataset: id, Seen: h.last, Marks: []block.Mark{{1}}})
+	image, digest := h.machines[home].catalog.Encode()
+	loaded, err := LoadCatalog(h.layout, home, image, digest)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, again := loaded.Encode(); again != digest {
+		t.Errorf("it reads back as %+v", loaded.lookup(id).protection)
+	}
+}

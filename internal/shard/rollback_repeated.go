@@ -147,7 +147,11 @@ func (r *ForgetRepeated) code(c *codec.Codec) {
 func (d *Dataset) repeatedSection() codec.Section {
 	p := d.protection
 	return codec.Optional(tagRepeated, p != nil && (p.lastRepeat != 0 || len(p.repeated) > 0), func(c *codec.Codec) {
-		p := codec.Pointee(c, &d.protection)
+		if d.protection == nil { // The section before this has the rest of it.
+			c.Require(false)
+			return
+		}
+		p := d.protection
 		codec.Number(c, &p.lastRepeat)
 		codec.List(c, &p.repeated, codeRepeated)
 	})

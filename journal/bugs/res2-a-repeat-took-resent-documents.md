@@ -20,6 +20,8 @@
 
 A shard lists 8,192 marks for a dataset and a history, and keeps only ranges of times for further ones. A repeat that matches an event at those times gets 409, with a condition that spares them.
 
+The first form lost the rest of a dataset's protection when it read the notes from a checkpoint, so readers diverged from the log. Its fixture had nothing in that rest. The simulation showed it, and `TestACheckpointHasBothSectionsOfAProtection` in internal/shard guards it.
+
 **What is left.** A batch under a UUIDv7 or of a source has no marks, and is not spared. Its second try can't be a new write in any history, and its reply has the first try's position. Nor are rows from before version 4 spared, which have no marks either.
 
 In the report's other order, the repeat comes first, and its key window then refuses the replay of a reload that had followed the delete. That replay has the bytes of the load that the delete took. The sender gets 409 for each item, and a new `Idempotency-Key` has them saved. This is unchanged.
