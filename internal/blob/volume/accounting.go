@@ -117,7 +117,7 @@ func (v *Volume) count(name string, at location, sign int) {
 		v.stats.Damaged += sign
 	}
 	if seg := v.segments[at.file]; seg != nil {
-		seg.liveBytes += int64(sign) * recordBytes(name, at.size)
+		seg.liveBytes += int64(sign) * storedBytes(name, at.size)
 	}
 }
 

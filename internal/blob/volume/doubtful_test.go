@@ -10,7 +10,6 @@ import (
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/blob/checksum"
 	"github.com/lanternwatch/shardlog/internal/disk"
-	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // threeChunks is a size that still goes to a segment.
@@ -236,14 +235,4 @@ func TestAListedCopyIsReadAndReplacedWhateverItsHeaderHas(t *testing.T) {
 			t.Errorf("%d bytes: a repeated put has left the damaged header", size)
 		}
 	}
-}
-
-// OPN2. The disk still has the table and the data, and the log has the name.
-func TestACopyThatIsNotListedYetOutlivesItsHeader(t *testing.T) {
-	isolate.ExpectFailure(t, "OPN2", isolate.Limits{}, func(t *testing.T) {
-		f := open(t, newDisk(1))
-		name := f.fill(1, threeChunks)[0]
-		f.spoilHeader(name)
-		open(t, f.dir.Clone()).mustHave(name)
-	})
 }

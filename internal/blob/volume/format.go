@@ -101,6 +101,37 @@ func hasHeader(b []byte, name string, at location) bool {
 	return ok && rec.name == name && rec.at.size == at.size
 }
 
+// An echo repeats a record's header behind its data, under the same fsync. So a copy is named
+// in two places from the moment it is acknowledged, and damage to both has passed over its data.
+const (
+	echoMagic = "\xb1ob2"
+	// magicPrefix begins both kinds of magic.
+	magicPrefix     = "\xb1ob"
+	echoOffsetBytes = 4
+)
+
+func echoBytes(name string) int64 { return int64(headerBytes + len(name) + echoOffsetBytes) }
+
+// storedBytes is the room that a copy takes. It errs high for the copies of earlier builds, which have no echo.
+func storedBytes(name string, size uint32) int64 { return recordBytes(name, size) + echoBytes(name) }
+
+func appendEcho(b []byte, name string, at location) []byte {
+	start := len(b)
+	b = append(b, echoMagic+"\x00\x00\x00\x00"...)
+	b = appendDescription(wire.AppendUint32(b, at.offset), name, at)
+	binary.LittleEndian.PutUint32(b[start+4:], checksum.CRC(at.file.seed(), b[start+8:]))
+	return b
+}
+
+// parseEcho returns the record of the echo at the start of b.
+func parseEcho(b []byte, file fileID) (record, bool) {
+	r := wire.NewReader(b)
+	magic, crc := r.Raw(len(echoMagic)), r.Uint32()
+	rec := readDescription(r, file, r.Uint32())
+	ok := r.Err() == nil && string(magic) == echoMagic && crc == checksum.CRC(file.seed(), b[8:echoBytes(rec.name)])
+	return rec, ok
+}
+
 // parseBody verifies the table and the data of a whole record, which must fill b.
 func parseBody(b []byte, name string, at location) (checksum.Span, bool) {
 	body, split := b[headerBytes+len(name):], checksum.TableBytes(int64(at.size))

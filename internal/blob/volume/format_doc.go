@@ -13,7 +13,7 @@ package volume
 //   - `ARRIVALS`: Laid out likewise, the oldest era among the names that were put lately, in decimal; fsynced before
 //     the put. If it is damaged or lost: A late upload may wait for the search of the whole store.
 //   - `BALLAST`: Up to 2 MiB of zeros, given up when the disk has no byte free. If it is lost: It is made again.
-//   - `ID.obj`: One record, for an object of 1 MiB or more. If it is damaged or lost: That copy is repaired.
+//   - `ID.obj`: One record and its echo, for an object of 1 MiB or more. If it is damaged or lost: That copy is repaired.
 //   - `MANIFEST`: An entry for each `.obj` file: `ID 8 | size | sum | name length | name | CRC of
 //     these`; never fsynced. If it is damaged or lost: The headers of the files that it lacks are read at start.
 //     Entries for files that are gone are ignored.
@@ -26,8 +26,8 @@ package volume
 //   - `DELETES.N`: Earlier hashes of that kind, which memory has no room for, sorted by their bytes; written as
 //     `DELETES.new`, fsynced and renamed. If it is damaged or lost: Likewise. Earlier builds ignore these files.
 //   - `ID.tmp`: An `ID.obj` that is not yet fsynced. If it is damaged or lost: Removed at start.
-//   - `ID.seg`: Records, until it passes 32 MiB. Zeros may fill the rest of a 4 KiB page after one. If it is damaged
-//     or lost: The copies that were hit are repaired.
+//   - `ID.seg`: Batches of records, each followed by its echoes, until it passes 32 MiB. Zeros may fill the rest of a
+//     4 KiB page after either. If it is damaged or lost: The copies that were hit are repaired.
 //   - `ID.toc`: The table of contents of a closed segment, or of an open one's beginning; never fsynced. If it is
 //     damaged or lost: The segment is scanned, and later rewritten.
 //   - `ID.del`: The segment's dead records; fsynced within a second. If it is damaged or lost: Those objects come
@@ -44,11 +44,19 @@ package volume
 //     chunk's offset in the object. The client makes it, and the reader checks it.
 //   - `sum` is the low half of the table's XXH3, seeded with `size`. Nodes compare copies by it.
 //
+// # Echo
+//
+//	b1 6f 62 32 | CRC 4 | the record's offset 4 | size 4 | sum 4 | name length 1 | name
+//
+// The CRC covers all that follows it, and starts from the seed. A start uses an echo for a record that no list has, and
+// whose header is damaged. An echo has nothing that a header lacks, so it stays when its record is erased. Echoes are
+// written at any cluster version. Earlier builds wrote none, and pass over them.
+//
 // # Table of contents
 //
 // `size | sum | name length | name` for each record in order, then a CRC of all that, from the seed. An entry with no
-// name stands for `size` zeros. In whatever part of the segment it does not cover, the node
-// searches for record headers, keeps the records of which any chunk verifies, and fsyncs the file. One that does not
+// name stands for `size` bytes of echoes and zeros. In whatever part of the segment it does not cover, the node searches
+// for headers and echoes, keeps the records of which any chunk verifies, and fsyncs the file. One that does not
 // verify whole is doubtful, and is only ever moved to a segment that has no table. Earlier builds drop and erase it.
 //
 // # Dead records
@@ -57,7 +65,7 @@ package volume
 //
 // Each entry gives the place of a dead record's table and data; its CRC starts from the seed. An entry of offset and
 // length 0 says that all before it read as zeros: they are holes, or were overwritten where the file system has none.
-// Damaged entries are skipped. On a full disk, the headers of dead and moved records may become holes too.
+// Damaged entries are skipped. On a full disk, the headers and echoes of dead and moved records may become holes too.
 // Without holes the segment is shortened instead, and entries beyond its end are ignored.
 //
 // # Order of writes

@@ -90,7 +90,7 @@ func (v *Volume) freeFrom(seg *segment, from int64, keep []record) error {
 		return err
 	}
 	defer f.Close()
-	err = punchAround(f, from, v.sizeOf(seg), keep)
+	err = v.punchAround(f, seg.id, from, v.sizeOf(seg), keep)
 	if errors.Is(err, errors.ErrUnsupported) {
 		if len(keep) > 0 {
 			from = keep[0].end()
@@ -103,14 +103,34 @@ func (v *Volume) freeFrom(seg *segment, from int64, keep []record) error {
 	return v.sync(f) // some file systems hand the pages out again only after this
 }
 
-func punchAround(f disk.File, from, end int64, keep []record) error {
+func (v *Volume) punchAround(f disk.File, id fileID, from, end int64, keep []record) error {
 	for _, rec := range slices.Backward(keep) {
-		if to := int64(rec.at.offset); to > from {
+		if err := v.punchAroundEchoes(f, id, from, int64(rec.at.offset)); err != nil {
+			return err
+		}
+		from = rec.end()
+	}
+	return v.punchAroundEchoes(f, id, from, end)
+}
+
+// punchAroundEchoes frees a range except for the echoes of live records, since a full disk may have no table of contents.
+func (v *Volume) punchAroundEchoes(f disk.File, id fileID, from, end int64) error {
+	if end <= from {
+		return nil
+	}
+	content, start := make([]byte, end-from), from
+	n, _ := f.ReadAt(content, from) // an echo that can't be read is of no use
+	for at, rec := range echoesIn(content[:n], id) {
+		if !v.isAt(rec) {
+			continue
+		}
+		to := start + int64(at)
+		if to > from {
 			if err := f.Punch(from, to-from); err != nil {
 				return err
 			}
 		}
-		from = rec.end()
+		from = to + echoBytes(rec.name)
 	}
 	if end > from {
 		return f.Punch(from, end-from)

@@ -1,7 +1,6 @@
 package volume
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -10,9 +9,6 @@ import (
 	"slices"
 
 	"golang.org/x/sync/errgroup"
-
-	"github.com/lanternwatch/shardlog/internal/blob"
-	"github.com/lanternwatch/shardlog/internal/disk"
 )
 
 const loadWorkers = 8
@@ -149,12 +145,10 @@ func (v *Volume) loadLarge(id fileID) error {
 		return err
 	}
 	defer f.Close()
-	front := make([]byte, headerBytes+blob.MaxNameBytes)
-	n, err := f.ReadAt(front, 0)
-	if err != nil && err != io.EOF {
+	rec, ok, err := identifyLarge(f, id) // the scrub finds any damage
+	if err != nil {
 		return err
 	}
-	rec, ok := correctHeader(front[:n], id, 0) // the scrub finds any damage
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if !ok {
@@ -311,45 +305,4 @@ func (v *Volume) readSidecar(name string) ([]byte, error) {
 		err = nil
 	}
 	return b[:n], err
-}
-
-// scan finds the records from an offset on, which no table of contents lists, and of which anything is intact.
-func scan(content []byte, id fileID, offset int) (records []record) {
-	for {
-		rec, ok := nextRecord(content, id, offset)
-		if !ok {
-			return records
-		}
-		offset = min(int(rec.end()), len(content))
-		b, cut := content[rec.at.offset:offset], int(rec.end())-offset
-		if cut > 0 {
-			b = slices.Concat(b, make([]byte, cut))
-		}
-		object, intact := parseBody(b, rec.name, rec.at)
-		if !intact || cut > 0 || !hasHeader(b, rec.name, rec.at) {
-			rec.at.damaged, rec.at.doubtful = true, true
-		}
-		if intact && cut == 0 || chunksOf(rec.name, object).intact() > 0 {
-			records = append(records, rec)
-		}
-	}
-}
-
-// nextRecord returns the first record from an offset at which one may begin. That is there, or past the zeros
-// that fill its page. Otherwise it searches for a header that is intact.
-func nextRecord(content []byte, id fileID, offset int) (record, bool) {
-	at, pageEnd := offset, min(offset+-offset&(disk.PageBytes-1), len(content))
-	if bytes.Equal(content[offset:pageEnd], zeroPage[:pageEnd-offset]) {
-		at = pageEnd
-	}
-	rec, ok := correctHeader(content[at:], id, uint32(at))
-	for ; !ok || rec.at.size > blob.MaxObjectBytes; offset++ {
-		skip := bytes.Index(content[offset:], []byte(recordMagic))
-		if skip < 0 {
-			return record{}, false
-		}
-		offset += skip
-		rec, ok = parseHeader(content[offset:], id, uint32(offset))
-	}
-	return rec, true
 }

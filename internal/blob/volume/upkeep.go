@@ -172,7 +172,7 @@ func byOffset(a, b record) int { return cmp.Compare(a.at.offset, b.at.offset) }
 // prefixOf returns how many of the records it takes to reach a size, and at least one.
 func prefixOf(records []record, size int64) (count int, bytes int64) {
 	for ; count < len(records) && bytes < max(size, 1); count++ {
-		bytes += recordBytes(records[count].name, records[count].at.size)
+		bytes += storedBytes(records[count].name, records[count].at.size)
 	}
 	return count, bytes
 }

@@ -229,7 +229,7 @@ func (v *Volume) Stats() Stats {
 	s := v.stats
 	s.Unreadable = len(v.unreadable)
 	for _, seg := range v.segments {
-		s.DeadBytes += seg.size - seg.liveBytes
+		s.DeadBytes += max(seg.size-seg.liveBytes, 0)
 	}
 	v.mu.RUnlock()
 	c := &v.counters

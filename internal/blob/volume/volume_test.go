@@ -322,7 +322,7 @@ func TestSurvivorsAreMovedOnce(t *testing.T) {
 		names := f.fill(11, 3000)
 		f.Delete(names[1:])
 		f.deleted = tombstones{} // fill uses the names again
-		survivors += recordBytes(names[0], 3000)
+		survivors += storedBytes(names[0], 3000)
 		f.upkeepAfter(testEraseAfter)
 	}
 	if s := f.Stats(); s.MovedBytes != survivors || s.DeadBytes != 0 {
@@ -372,6 +372,7 @@ func TestReadsRaceWithMoves(t *testing.T) {
 func FuzzFiles(f *testing.F) {
 	at := location{file: 1, size: 0}
 	f.Add(appendHeader(nil, "a", at))
+	f.Add(appendEcho(nil, "a", at))
 	f.Add(sealTable(1, appendDescription(nil, "a", at)))
 	f.Add(appendMark(nil, 1, extent{18, 0}))
 	f.Fuzz(func(t *testing.T, b []byte) {

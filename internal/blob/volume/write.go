@@ -63,7 +63,7 @@ func (b *batch) isBulk() bool { return b.bytes >= bulkBytes }
 
 func (b *batch) add(w *write) {
 	b.writes = append(b.writes, w)
-	b.bytes += recordBytes(w.name, uint32(len(w.object.Data)))
+	b.bytes += storedBytes(w.name, uint32(len(w.object.Data)))
 }
 
 // appender appends to one segment after another.
@@ -171,13 +171,13 @@ var zeroPage [disk.PageBytes]byte
 
 // layOut returns the bytes to append to a segment, where the writes then lie, and its new size.
 func (b *batch) layOut(seg *segment) (parts [][]byte, places []location, end int64) {
-	parts, places, end = make([][]byte, 0, 2*len(b.writes)+2), make([]location, len(b.writes)), seg.size
+	parts, places, end = make([][]byte, 0, 2*len(b.writes)+3), make([]location, len(b.writes)), seg.size
 	endPage := func() {
 		if gap := -end & (disk.PageBytes - 1); gap > 0 && b.isBulk() {
 			parts, end = append(parts, zeroPage[:gap]), end+gap
 		}
 	}
-	fronts := make([]byte, 0, 128*len(b.writes))
+	fronts := make([]byte, 0, 256*len(b.writes))
 	for i, w := range b.writes {
 		if w.startsPage {
 			endPage()
@@ -187,6 +187,12 @@ func (b *batch) layOut(seg *segment) (parts [][]byte, places []location, end int
 		fronts = append(appendHeader(fronts, w.name, places[i]), w.object.Table...)
 		parts, end = append(parts, fronts[start:], w.object.Data), end+recordBytes(w.name, places[i].size)
 	}
+	// The echoes come last, so that the records lie as they do in their requests.
+	start := len(fronts)
+	for i, w := range b.writes {
+		fronts = appendEcho(fronts, w.name, places[i])
+	}
+	parts, end = append(parts, fronts[start:]), end+int64(len(fronts)-start)
 	endPage()
 	return parts, places, end
 }
@@ -301,7 +307,7 @@ func (a *appender) closeSegment() {
 func (v *Volume) writeLarge(w *write) error {
 	at := w.placedAt(newFileID(), 0)
 	at.large = true
-	if err := v.checkCapacity(recordBytes(w.name, at.size)); err != nil {
+	if err := v.checkCapacity(storedBytes(w.name, at.size)); err != nil {
 		return err
 	}
 	dir, partial := v.cfg.Dir, at.file.name(partialSuffix)
@@ -310,10 +316,14 @@ func (v *Volume) writeLarge(w *write) error {
 		return err
 	}
 	front := append(appendHeader(nil, w.name, at), w.object.Table...)
-	err = v.claimCapacity(f, recordBytes(w.name, at.size))
+	err = v.claimCapacity(f, storedBytes(w.name, at.size))
 	for rest, offset := w.object.Data, 0; len(rest) > 0 && err == nil; {
 		n := min(len(rest), leastSliceBytes+int(v.sliceGrowth.Load())-len(front)) // so that it ends with a page
-		err = v.writeSlice(f, offset, front, rest[:n])
+		slice := [][]byte{front, rest[:n]}
+		if n == len(rest) {
+			slice = append(slice, appendEcho(nil, w.name, at))
+		}
+		err = v.writeSlice(f, offset, slice)
 		front, rest, offset = nil, rest[n:], offset+len(front)+n
 	}
 	err = errors.Join(err, f.Close())
@@ -338,7 +348,7 @@ func (v *Volume) writeLarge(w *write) error {
 
 // writeSlice lets large objects reach the disk one slice at a time. A disk serves
 // in order, so each small fsync on it would otherwise wait for all of them whole.
-func (v *Volume) writeSlice(f disk.File, offset int, slice ...[]byte) error {
+func (v *Volume) writeSlice(f disk.File, offset int, slice [][]byte) error {
 	v.slices <- struct{}{}
 	defer func() { <-v.slices }()
 	began := time.Now()
