@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"io"
 	"net/http"
@@ -40,7 +41,8 @@ func TestNamesCannotLeaveTheirPath(t *testing.T) {
 	}
 }
 
-func TestWriteAddsNoEscapes(t *testing.T) {
+// written returns what a Writer sends for an event.
+func written(t *testing.T, event any) string {
 	var got atomic.Value
 	c := connect(t, serve(t, func(w http.ResponseWriter, r *http.Request) {
 		body, _ := io.ReadAll(r.Body)
@@ -48,9 +50,36 @@ func TestWriteAddsNoEscapes(t *testing.T) {
 		_, _ = io.WriteString(w, "{}")
 	}))
 	w := c.NewWriter("d", WriterConfig{})
-	err := errors.Join(w.Write(t.Context(), map[string]any{"to": []string{"<a> R&D\u2028", `\u0026`}}), w.Close(t.Context()))
-	if want := "{\"to\":[\"<a> R&D\u2028\",\"\\\\u0026\"]}\n"; err != nil || got.Load() != want {
-		t.Errorf("sent %q, want %q: %v", got.Load(), want, err)
+	if err := errors.Join(w.Write(t.Context(), event), w.Close(t.Context())); err != nil {
+		t.Fatal(err)
+	}
+	return got.Load().(string)
+}
+
+func TestWriteAddsNoEscapes(t *testing.T) {
+	got := written(t, map[string]any{"to": []string{"<a> R&D\u2028", `\u0026`}})
+	if want := "{\"to\":[\"<a> R&D\u2028\",\"\\\\u0026\"]}\n"; got != want {
+		t.Errorf("sent %q, want %q", got, want)
+	}
+}
+
+// The server would take a float's plain digits for an integer, and save those past int64 as a string.
+func TestWriteKeepsALargeFloatAFloat(t *testing.T) {
+	type event struct {
+		Floats []any
+		Nested map[string]*float32
+		ID     uint64
+		Exact  json.Number
+		Text   string
+		Cycle  *event `json:"-"`
+	}
+	e := &event{Floats: []any{9e18, 9.3e18, -1.2345e20, 1e21}, Nested: map[string]*float32{"a": new(float32(3e19))},
+		ID: 1e19, Exact: "50000000000000000000", Text: `" 9300000000000000000`}
+	e.Cycle = e
+	const want = `{"Floats":[9000000000000000000,9300000000000000000.0,-123450000000000000000.0,1e+21],"Nested":{"a":30000000000000000000.0},` +
+		`"ID":10000000000000000000,"Exact":50000000000000000000,"Text":"\" 9300000000000000000"}`
+	if got := written(t, e); got != want+"\n" {
+		t.Errorf("sent %s", got)
 	}
 }
 

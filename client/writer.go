@@ -95,7 +95,7 @@ func (w *Writer) Write(ctx context.Context, event any) error {
 	if bytes.Contains(line, []byte(`\u`)) {
 		line = []byte(needlessEscapes.Replace(string(line)))
 	}
-	return w.WriteJSON(ctx, line)
+	return w.WriteJSON(ctx, markLargeFloats(line, event))
 }
 
 // needlessEscapes undoes what encoding/json escapes for the sake of HTML, also inside a type's own
