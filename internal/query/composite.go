@@ -50,7 +50,8 @@ type composite struct {
 	// definitions are those that the statement was planned by.
 	definitions map[string]*definitions
 	// byBytes has the fields of each dataset that an earlier try found to have lookalikes.
-	byBytes map[string][]string
+	byBytes  map[string][]string
+	contents contents
 
 	hold leaf.Hold
 	// only is set if one scan is all that the statement reads, so that nothing need be held. A statement

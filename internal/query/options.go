@@ -3,8 +3,8 @@ package query
 import (
 	"maps"
 	"slices"
+	"sync"
 
-	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/engine"
 	"github.com/lanternwatch/shardlog/internal/query/leaf"
 	"github.com/lanternwatch/shardlog/internal/shard"
@@ -99,23 +99,54 @@ func (e *execution) checkOptions(reply *leaf.Reply) error {
 // maxFieldHints bounds the hints of one dataset.
 const maxFieldHints = 256
 
-// checkOrder returns a replan if the result was ordered by content though a field has lookalikes. A composite
-// statement may order any column of its scans.
-func checkOrder(plan *sql.Plan, result *engine.Result, inComposite bool) error {
+// contents is what a composite statement's scans have shown so far. It may order any of their columns, also as one with another.
+type contents struct {
+	mu sync.Mutex
+	// lookalike is the replan for some column that had one, and hasContent is set once any has had a time or an array.
+	lookalike  *replan
+	hasContent bool
+}
+
+// add returns a replan once both have been seen.
+func (c *contents) add(dataset string, fields []string, hasLookalike, hasContent bool) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if hasLookalike {
+		c.lookalike = &replan{byBytes: fields, dataset: dataset}
+	}
+	c.hasContent = c.hasContent || hasContent
+	if c.lookalike == nil || !c.hasContent {
+		return nil
+	}
+	return c.lookalike
+}
+
+// checkOrder returns a replan if the result was ordered by content though a field has lookalikes, or if the
+// composite statement that it is within, if any, might be.
+func checkOrder(plan *sql.Plan, result *engine.Result, within *composite) error {
+	var acrossColumns error
 	fields, tieBreakers := plan.Ordering.RaisedBy(sql.LookalikeProbe, result.Raised), plan.Ordering.RaisedBy(sql.TieProbe, result.Raised)
 	for _, c := range plan.Ordering.Columns {
 		at := c.Index
 		if at < 0 {
 			at = slices.IndexFunc(result.Columns, func(column engine.ResultColumn) bool { return column.Name == c.Fields[0] })
 		}
-		if at >= 0 && (c.IsSortKey || inComposite) && sql.MixesLookalikes(result.Rows, at) {
+		isOrdered := c.IsSortKey || within != nil
+		if at < 0 || !isOrdered && !c.BreaksTies {
+			continue
+		}
+		hasLookalike, hasContent := sql.ContentsOf(result.Rows, at)
+		if isOrdered && hasLookalike && hasContent {
 			fields = append(fields, c.Fields...)
-		} else if at >= 0 && c.BreaksTies && slices.ContainsFunc(result.Rows, func(row []value.Value) bool { return sql.HasContentStart(row[at]) }) {
+		} else if c.BreaksTies && (hasLookalike || hasContent) {
 			tieBreakers = append(tieBreakers, c.Fields...)
+		}
+		if within != nil {
+			acrossColumns = within.contents.add(plan.Dataset, c.Fields, hasLookalike, hasContent)
 		}
 	}
 	if fields == nil && tieBreakers == nil {
-		return nil
+		return acrossColumns
 	}
 	hinted := append(sql.Map(tieBreakers, sql.TieOption), sql.Map(tieBreakers, sql.StringOption)...)
 	return &replan{hinted: hinted, byBytes: fields, dataset: plan.Dataset}

@@ -164,3 +164,24 @@ func TestPackedIDsAreLookalikesByTheirPrefix(t *testing.T) {
 	c.sendEvents(ids...)
 	c.expect("SELECT max(a), max(b) FROM d", "[[[9] [10]]]")
 }
+
+// PGR7. No one column of a scan has both the lookalike and the times.
+func TestALookalikeOrdersAllScansByBytes(t *testing.T) {
+	c := newCluster(t, 2, 1)
+	const early, late, line = "2026-03-21T10:00:00+09:00", "2026-03-21T05:00:00Z", "2026-03-21 10:00:00 ERROR"
+	c.sendEvents(fields{"s": early, "at": early, "n": int64(1)}, fields{"s": late, "at": late, "n": int64(1)}, fields{"s": line, "msg": line, "n": int64(2)})
+	const byBytes = "[[" + line + "] [" + late + "] [" + early + "]]"
+	for range 3 {
+		for text, rows := range map[string]string{
+			"SELECT s FROM d WHERE n = 2 UNION ALL SELECT s FROM d WHERE n = 1 ORDER BY 1":                   byBytes,
+			"SELECT s FROM d WHERE n = 1 UNION SELECT s FROM d WHERE n = 2 ORDER BY 1":                       byBytes,
+			"SELECT at FROM d WHERE n = 1 UNION ALL SELECT msg FROM d WHERE n = 2 ORDER BY 1":                byBytes,
+			"SELECT max(s) FROM (SELECT s FROM d WHERE n = 2 UNION ALL SELECT s FROM d WHERE n = 1) u":       "[[" + early + "]]",
+			"SELECT coalesce(at, msg) FROM (SELECT at, msg FROM d LIMIT 9) u ORDER BY 1":                     byBytes,
+			"SELECT a.at FROM d a JOIN d b ON b.n = a.n + 1 WHERE b.msg <> a.n::text ORDER BY a.at, b.msg":   "[[" + early + "] [" + late + "]]",
+			"SELECT at FROM d WHERE n = 1 UNION SELECT at FROM d WHERE n < 2 AND at IS NOT NULL ORDER BY at": "[[" + early + "] [" + late + "]]",
+		} {
+			c.expect(text, rows)
+		}
+	}
+}

@@ -290,7 +290,7 @@ func (e *execution) coordinate(ctx context.Context, kind queryKind, req Request)
 		return nil, sched.ErrBusy
 	}
 	if e.plan.Dataset == "" {
-		return e.answer(ctx, &leaf.Reply{}, false)
+		return e.answer(ctx, &leaf.Reply{}, nil)
 	}
 
 	if e.req.ListOnly && !e.cpu.TakeTurn() {
@@ -339,11 +339,11 @@ func (e *execution) coordinate(ctx context.Context, kind queryKind, req Request)
 			return nil, err
 		}
 	}
-	return e.answer(ctx, reply, req.within != nil)
+	return e.answer(ctx, reply, req.within)
 }
 
 // answer finishes the query from the reply for all of its shards.
-func (e *execution) answer(ctx context.Context, reply *leaf.Reply, inComposite bool) (*Answer, error) {
+func (e *execution) answer(ctx context.Context, reply *leaf.Reply, within *composite) (*Answer, error) {
 	if reply.Result == nil {
 		slot := e.cpu.Slot()
 		if err := slot.Acquire(ctx); err != nil {
@@ -355,7 +355,7 @@ func (e *execution) answer(ctx context.Context, reply *leaf.Reply, inComposite b
 		}
 	}
 	result := reply.Result
-	if err := cmp.Or(checkOrder(e.plan, result, inComposite), e.plan.Refusal(result.Raised)); err != nil {
+	if err := cmp.Or(checkOrder(e.plan, result, within), e.plan.Refusal(result.Raised)); err != nil {
 		return nil, err
 	}
 	a := &Answer{

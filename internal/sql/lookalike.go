@@ -1,7 +1,6 @@
 package sql
 
 import (
-	"slices"
 	"strings"
 
 	"github.com/lanternwatch/shardlog/internal/base/value"
@@ -83,8 +82,13 @@ func (o *Ordering) RaisedBy(kind *Function, w Warnings) (fields []string) {
 	return fields
 }
 
-// MixesLookalikes reports whether a column has both a lookalike and a time or an array. Without both, either order gives the same.
-func MixesLookalikes(rows [][]value.Value, column int) bool {
-	return slices.ContainsFunc(rows, func(row []value.Value) bool { return IsLookalike(row[column]) }) &&
-		slices.ContainsFunc(rows, func(row []value.Value) bool { return ContentOf(row[column]) != PlainText })
+// ContentsOf reports whether a column has a lookalike, and whether it has a time or an array. Without both, either order gives the same.
+func ContentsOf(rows [][]value.Value, column int) (hasLookalike, hasContent bool) {
+	for _, row := range rows {
+		if v := row[column]; HasContentStart(v) {
+			isPlain := ContentOf(v) == PlainText
+			hasLookalike, hasContent = hasLookalike || isPlain, hasContent || !isPlain
+		}
+	}
+	return hasLookalike, hasContent
 }
