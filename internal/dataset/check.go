@@ -71,6 +71,9 @@ func (c *Client) Check(ctx context.Context, id shard.DatasetID, d Deletion) (Che
 		}
 		return bind.CheckCost(condition)
 	})
+	if err == nil && condition.Misread != "" {
+		return Checked{}, meaningFault{apierr.New(apierr.BadQuery, "%s", condition.Misread)}
+	}
 	if err == nil && d.Positions != nil {
 		err = c.checkFirstMeaning(ctx, id, shards, d.Where, qualified, meaning.Resolved, condition)
 	}

@@ -28,6 +28,8 @@ type Condition struct {
 	Uses []FieldUse
 	// ComparedQuotient, if set, is a quotient by an integer literal that is compared, and that its writer may have expected to truncate.
 	ComparedQuotient *Expr
+	// Misread, if set, says which literal the dialect reads otherwise than a query does. A new delete is then refused.
+	Misread string
 	// MayLoseDigits is set if some values would make a number overflow, or make it depend on
 	// a result that is not computed here (withQueryCaveat). A query with the same condition is refused when it meets one.
 	MayLoseDigits bool

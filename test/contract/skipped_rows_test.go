@@ -94,6 +94,8 @@ func testDoubtfulDeletes(_ *testing.T, me caller) {
 	for _, where := range []string{"status / 100 > 4", "4 >= status / 100", "status / 100 BETWEEN 4 AND 5"} {
 		me.remove(where).refusedNaming("div(x, y)")
 	}
+	remove("uid <> '2026-01-02 +00'", "force").refusedNaming("without an offset")
+	remove("time::time >= '0900'", "force").refusedNaming("not a valid time of day")
 	me.wantRows("SELECT count(*) FROM d", "[[9]]")
 
 	me.remove("uid = 1").ok()

@@ -145,6 +145,7 @@ func TestPostgres(t *testing.T) {
 	t.Run("psql", f.psql)
 	t.Run("grafana", f.grafana)
 	t.Run("dates as parameters", f.datesAsParameters)
+	t.Run("times of day as parameters", f.timesOfDayAsParameters)
 	t.Run("text for want of a type", f.textForWantOfAType)
 	t.Run("arrays told ahead", f.arraysToldAhead)
 	t.Run("types told ahead", f.typesToldAhead)

@@ -3,6 +3,8 @@ package postgres
 import (
 	"strings"
 	"testing"
+
+	"github.com/jackc/pgx/v5/pgtype"
 )
 
 // sessionZone logs in as JDBC does, which sends its machine's zone.
@@ -73,4 +75,31 @@ func (f fixture) sessionZone(t *testing.T) {
 	oslo.want("", "RESET ALL")
 	oslo.want("42601", day)
 	f.connect(t, "?TimeZone=Europe/Oslo&DateStyle=ISO&options=-c%20TimeZone%3DUTC").want("2027-03-27", day)
+}
+
+// CLI5 and CLI2. JDBC's setTime and setDate send untyped text with the offset of its machine.
+func (f fixture) timesOfDayAsParameters(t *testing.T) {
+	f.send(t, "clocks", `{"time": "2026-01-02T08:00:00Z", "day": "2026-01-01"}
+{"time": "2026-01-02T09:00:00Z", "day": "2026-01-02"}
+{"time": "2026-01-02T10:00:00Z", "day": "2026-01-03"}`)
+	c := f.connect(t, "")
+	for _, from := range []string{"clocks", "(SELECT * FROM clocks LIMIT 9) c"} {
+		for _, test := range []struct{ where, text, want string }{
+			{"time::time >= $1", "09:00:00+05:30", "2"}, {"time::time = $1", "09:00:00+01", "1"}, {"time::time = $1::time", "09:00:00-05", "1"},
+			{"time::time = ANY ($1)", "{09:00:00+01,10:00}", "2"}, {"time::time >= $1", "24:00", "0"}, {"time::time >= $1", "0900", "refused"},
+			{"day = $1", "2026-01-02 +00", "1"}, {"day BETWEEN $1 AND $1", "2026-01-02 -05", "1"}, {"day <= $1", "2026-01-02 +05:30", "2"},
+		} {
+			got := "refused"
+			result := c.PgConn().ExecParams(t.Context(), "SELECT count(*) FROM "+from+" WHERE "+test.where, [][]byte{[]byte(test.text)}, nil, nil, nil).Read()
+			if result.Err == nil {
+				got = string(result.Rows[0][0])
+			}
+			if got != test.want {
+				t.Errorf("%s from %s with %q gives %s, want %s: %v", test.where, from, test.text, got, test.want, result.Err)
+			}
+		}
+		for hour, want := range map[int64]string{9: "2", 24: "0"} {
+			c.want(want, "SELECT count(*) FROM "+from+" WHERE time::time >= $1", pgtype.Time{Microseconds: hour * 3600e6, Valid: true})
+		}
+	}
 }

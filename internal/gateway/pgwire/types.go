@@ -183,12 +183,17 @@ func (s *session) decode(t oid, format int16, data []byte) (value.Value, error) 
 			return bind.ParseWallClock(string(data), sql.Date)
 		case pgtype.TimestampOID:
 			return bind.ParseWallClock(string(data), sql.Timestamp)
+		case pgtype.TimeOID:
+			return bind.ParseTimeOfDay(string(data))
 		}
 		return bind.ParseLiteral(string(data), kind)
 	}
 	text, err := s.binaryAsText(t, data)
 	if err != nil {
 		return value.Null, err
+	}
+	if t == pgtype.TimeOID {
+		return bind.ParseTimeOfDay(text)
 	}
 	return bind.ParseLiteral(text, kind)
 }
@@ -223,7 +228,7 @@ func (s *session) binaryAsText(t oid, data []byte) (text string, err error) {
 	case time.Time:
 		text = v.UTC().Format(time.RFC3339Nano)
 	case pgtype.Time:
-		text = fmt.Sprintf("%d microseconds", v.Microseconds)
+		text = value.Interval(0, v.Microseconds*1000).WithDays(0).String()
 	case pgtype.Interval:
 		text = fmt.Sprintf("%d months %d days %d microseconds", v.Months, v.Days, v.Microseconds)
 	case pgtype.Numeric:

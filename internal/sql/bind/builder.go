@@ -91,6 +91,8 @@ type builder struct {
 	inDelete bool // a delete's condition is being built
 	uses     []sql.FieldUse
 	seenUses map[sql.FieldUse]bool
+	// misread is as in sql.Condition.
+	misread string
 	// comparedQuotient is the first of quotients that a delete compares.
 	comparedQuotient *sql.Expr
 
@@ -393,7 +395,7 @@ func (b *builder) isNull(e *sql.Expr) *sql.Expr {
 // sides that could never compare.
 func (b *builder) comparable(left, right *sql.Expr) (*sql.Expr, *sql.Expr) {
 	left, right = b.besideField(left, right), b.besideField(right, left)
-	left, right = b.literalLike(left, right), b.literalLike(right, left)
+	left, right = b.literalBeside(left, right), b.literalBeside(right, left)
 	left, right = b.besideUUID(left, right), b.besideUUID(right, left)
 	b.expectComparable(left, right)
 	b.expectComparable(right, left)
@@ -606,7 +608,7 @@ func (b *builder) alike(results []*sql.Expr) []*sql.Expr {
 	want, model := results[i].Type, results[i]
 	results = slices.Clone(results)
 	for j, e := range results {
-		e = b.literalLike(e, model)
+		e = b.literalBeside(e, model)
 		results[j] = e
 		if want == tTime {
 			results[j] = b.asTime(e)

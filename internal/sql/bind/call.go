@@ -206,7 +206,7 @@ func (b *builder) extreme(isGreatest bool, args []*sql.Expr) *sql.Expr {
 			args[j] = b.literalLike(args[j], args[i])
 		}
 	}
-	args = b.widenedAlike(b.besideArrayLiterals(b.uuidsAlike(args)))
+	args = b.widenedAlike(b.besideArrayLiterals(b.uuidsAlike(b.timesOfDayAlike(args))))
 	want := tAny
 	for _, arg := range args {
 		if arg.IsStructured() {

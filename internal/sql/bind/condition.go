@@ -35,7 +35,7 @@ func Condition(d sql.Dialect, s *parse.Statement, m *sql.Meter) (condition *sql.
 	scan.Place(filter)
 	return &sql.Condition{Range: times, Filter: filter, Written: filter, Fields: slices.Clip(scan.Fields), ComparedQuotient: t.comparedQuotient,
 		Bytes: t.Spent, Dialect: d, Named: t.NamedFields(), Uses: t.uses, PicksByContent: t.picksByContent, TypeTested: t.typeTested,
-		MayLoseDigits: filter != nil && (t.hasGaps || mayOverflow(filter))}, nil
+		Misread: t.misread, MayLoseDigits: filter != nil && (t.hasGaps || mayOverflow(filter))}, nil
 }
 
 // NamedFields returns the fields that the text has named so far, TimeField aside.

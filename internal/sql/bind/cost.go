@@ -141,7 +141,7 @@ func (c *costCheck) ofCall(e *sql.Expr) int {
 // use. The length of a condition's text is what bounds their cost.
 func isAlwaysAccepted(e *sql.Expr) bool {
 	switch e.Name {
-	case "lower", "upper", "length", "to_string", "as_time", "to_uuid", "instant_text", "time_order":
+	case "lower", "upper", "length", "to_string", "as_time", "to_uuid", "instant_text", "time_order", "day_order":
 		return e.Args[0].Op == sql.OpSlot
 	case "like", "ilike":
 		return e.Args[0].Op == sql.OpSlot || e.Args[0].Op == sql.OpCall && isAlwaysAccepted(e.Args[0])

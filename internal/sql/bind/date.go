@@ -1,6 +1,8 @@
 package bind
 
 import (
+	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/lanternwatch/shardlog/internal/base/value"
@@ -86,13 +88,46 @@ func (b *builder) literalLike(e, other *sql.Expr) *sql.Expr {
 	switch {
 	case (isTime || namesZone) && isWallClock(other):
 		return b.asWallClock(e, other.Declared.Kind)
-	case other.Declared.Kind == sql.TimeOfDay:
+	case isTimeOfDay(other):
 		clock := b.asTimeOfDay(e)
 		if clock.IsConst() {
 			return clock
 		}
 	}
 	return e
+}
+
+// literalBeside is literalLike for a value that is compared with other, or stands in for it. Beside a time of day it is no interval.
+func (b *builder) literalBeside(e, other *sql.Expr) *sql.Expr {
+	e = b.literalLike(e, other)
+	if isText(e) && isTimeOfDay(other) {
+		const refusal = "%s is not a valid time of day: write one like '09:00'"
+		if !b.inDelete {
+			b.Fail(refusal, sql.Abbreviate(e.String()))
+		}
+		b.misread = fmt.Sprintf(refusal, sql.Abbreviate(e.String()))
+	}
+	return e
+}
+
+func isTimeOfDay(e *sql.Expr) bool { return e.Declared.Kind == sql.TimeOfDay }
+
+// timesOfDayAlike reads the text among the arguments of greatest or least as times of day, if another is one.
+func (b *builder) timesOfDayAlike(args []*sql.Expr) []*sql.Expr {
+	i := slices.IndexFunc(args, isTimeOfDay)
+	if i < 0 {
+		return args
+	}
+	return sql.Map(args, func(e *sql.Expr) *sql.Expr {
+		clock := b.literalBeside(e, args[i])
+		if !b.inDelete {
+			return clock
+		}
+		if clock != e && clock.Value != sql.ParseInterval(e.Value.Str()) { // which is what every dialect reads here
+			b.misread = fmt.Sprintf("in a delete, write the time of day %s without an offset", sql.Abbreviate(e.String()))
+		}
+		return e
+	})
 }
 
 // literalLikeTimestamp is literalLike for the places where a literal beside a date is an instant.

@@ -309,6 +309,13 @@ func ParseLiteral(text string, t value.Type) (v value.Value, err error) {
 	return value.String(text), nil
 }
 
+// ParseTimeOfDay reads text as a cast to time does. It gives the plain spelling, since a cast would wrap an interval of 24:00.
+func ParseTimeOfDay(text string) (v value.Value, err error) {
+	defer Catch(&err)
+	b := new(builder)
+	return value.String(b.castTo(b.constant(value.String(text)), "time", tInterval).Value.String()), nil
+}
+
 // ParseWallClock is ParseLiteral for a Date or a Timestamp. It drops any offset, and for a Date the time of day.
 func ParseWallClock(text string, kind sql.DeclaredKind) (v value.Value, err error) {
 	defer Catch(&err)

@@ -1,6 +1,8 @@
 package bind
 
 import (
+	"fmt"
+	"regexp"
 	"strings"
 	"time"
 
@@ -19,6 +21,9 @@ func (b *builder) mayMeetTime(literal, other *sql.Expr) bool {
 // timesForEquality returns the sides of an equality, with one spelling for each instant if one side is a quoted time.
 func (b *builder) timesForEquality(left, right *sql.Expr) (*sql.Expr, *sql.Expr) {
 	for _, side := range [][2]*sql.Expr{{left, right}, {right, left}} {
+		if order := b.dayOrder(side[1], side[0], true); order != nil {
+			return order, b.constant(value.Int(0))
+		}
 		text := side[0].Value.Str()
 		if _, isTime := sql.TimeInString(text); isTime && b.mayMeetTime(side[0], side[1]) {
 			b.noteZoneOfClock(text)
@@ -33,11 +38,38 @@ func (b *builder) timeOrder(e, literal *sql.Expr) *sql.Expr {
 	if !b.mayMeetTime(literal, e) {
 		return nil
 	}
+	if order := b.dayOrder(e, literal, false); order != nil {
+		return order
+	}
 	instant, isTime := b.instantOf(literal.Value.Str())
 	if !isTime {
 		return nil
 	}
-	return b.call("time_order", functions.TimeOrder(instant), e, literal, b.constant(value.String(functions.InstantAsText(instant))))
+	return b.call("time_order", functions.TimeOrder(instant, instant), e, literal, b.constant(value.String(functions.InstantAsText(instant))))
+}
+
+// dateWithOffset is how JDBC sends a date. Without the space it could be an hour of that day.
+var dateWithOffset = regexp.MustCompile(`^(\d{4}-\d\d-\d\d) [+-][\d:]+$`)
+
+// dayOrder is timeOrder for such a literal, under any operator. As in PostgreSQL, the offset counts beside a time, and not beside a date.
+func (b *builder) dayOrder(e, literal *sql.Expr, forEquality bool) *sql.Expr {
+	if !b.mayMeetTime(literal, e) {
+		return nil
+	}
+	parts := dateWithOffset.FindStringSubmatch(literal.Value.Str())
+	if parts == nil {
+		return nil
+	}
+	instant, isTime := sql.ParseTime(parts[0])
+	day, _ := sql.ParseTime(parts[1])
+	switch {
+	case !isTime:
+	case !b.inDelete:
+		return b.call("day_order", functions.TimeOrder(instant, day), e, literal, b.constant(value.String(functions.InstantAsText(instant))))
+	case forEquality || !instant.Equal(day):
+		b.misread = fmt.Sprintf("in a delete, write %s as a date without an offset, or with a time of day, or cast it to text", literal)
+	}
+	return nil
 }
 
 // instantOf reads a literal as a cast to timestamptz does, but in any year.

@@ -20,10 +20,14 @@ var InstantText = &sql.Function{Params: takes(tAny), Result: tAny, Eval: func(v,
 }}
 
 // TimeOrder compares a string with a literal that names an instant: as times if the string holds one, and otherwise as text.
-func TimeOrder(instant time.Time) *sql.Function {
+// Beside a date with no time of day, the literal stands for day.
+func TimeOrder(instant, day time.Time) *sql.Function {
 	return &sql.Function{Params: takes(tString, tString, tString), Result: tNumber,
 		Eval: func(v, literal, _ value.Value) value.Value {
-			if t, isTime := sql.TimeInString(v.Str()); isTime {
+			switch t, isTime := sql.TimeInString(v.Str()); {
+			case isTime && len(v.Str()) == len(time.DateOnly):
+				return value.Int(int64(t.Compare(day)))
+			case isTime:
 				return value.Int(int64(t.Compare(instant)))
 			}
 			return value.Int(int64(strings.Compare(v.Str(), literal.Str())))
