@@ -6,7 +6,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 
 ## Found since fe104f07
 
-The open ones that have no page are in [the known issues](../../README.md#known-issues). These are fixed, and have no page yet: PGR3, PGR4, PGR8, USR1, USR2, PUB3, HIS4 (1be9b57b); BND2, BND12, EXT6, PUB4, PUB5, PUB6, PUB7, PUB8, USR3, RES7 (e59a1923); PGR5, PGR6, RES6 (292455a0); ADM139 (a145a287). RES5 can no longer happen, since this build never runs below cluster version 4.
+The open ones that have no page are in [the known issues](../../README.md#known-issues). These are fixed, and have no page yet: PGR3, PGR4, PGR8, USR1, USR2, PUB3, HIS4 (1be9b57b); BND2, BND12, EXT6, PUB4, PUB5, PUB6, PUB7, PUB8, USR3, RES7 (e59a1923); PGR5, PGR6, RES6 (292455a0); ADM139 (a145a287). RES5 can no longer happen, since this build never runs below cluster version 4. The ids CLI1 to CLI5 and COR1 to COR5 were used before too. The README means those of this section.
 
 | Id | Bug | Kind | Status |
 | --- | --- | --- | --- |
@@ -29,10 +29,14 @@ The open ones that have no page are in [the known issues](../../README.md#known-
 | [WRI9](wri9-an-expiry-ended-a-deletes-protection.md) | An expiry ended a delete's protection | deleted data returns | fixed, and for a block that expires whole from cluster version 5 |
 | [WRI10](wri10-a-held-resend-outlived-its-tombstone.md) | A held resend outlived its tombstone | deleted data returns | fixed |
 | [CI](ci-door-test-waited-for-a-request-that-passed.md) | A test of the door waited for ever for a request that had passed it | wrong test | fixed |
+| [CLI2](cli2-a-date-with-an-offset-missed-a-field-of-dates.md) | JDBC's setDate missed a field of dates | wrong answer | fixed |
+| [CLI5](cli5-a-time-of-day-was-read-as-an-interval.md) | Text beside a time of day was read as an interval | wrong answer | fixed |
 | [EXT2](ext2-reused-steps-change-an-answer.md) | Reused steps changed a range query's answer | wrong answer | fixed |
 | [EXT9](ext9-absent-value-saved-as-zero.md) | An OTLP point without a value was saved as 0 | wrong answer | fixed |
+| [FLT1](flt1-the-go-client-sent-large-floats-as-integers.md) | The Go client sent large floats as integers | wrong answer | fixed |
 | [OPE1](ope1-a-skipped-version-was-not-recorded.md) | After a full stop that skipped a release, the active version was recorded nowhere | wrong answer, in no release | fixed |
 | [PGR1, PGR2](pgr1-pgr2-a-time-had-two-values.md) | On the PostgreSQL port a time had two values | wrong answer | fixed |
+| [PGR7](pgr7-a-union-ordered-mixed-text-by-contents.md) | A UNION ordered mixed text by its contents | wrong answer | fixed |
 | [PUB1](pub1-spelling-decided-a-repeat.md) | A document with an `_id` counted twice if it was spelt another way | wrong answer | fixed |
 | [PUB9](pub9-pair-of-prometheus-servers.md) | Two Prometheus servers that write one series give a wrong rate | wrong answer | argued to be a limit, and not yet checked by another |
 | [RES1](res1-a-surviving-batch-was-told-to-come-again.md) | After a rollback, a batch that survived got 409, and the manual's next step counted it twice | wrong answer | fixed |
@@ -52,13 +56,16 @@ The open ones that have no page are in [the known issues](../../README.md#known-
 | [BND3](bnd3-promql-past-its-timeout.md) | PromQL outlived its timeout, and stopped other tenants | outage | fixed |
 | [BND9](bnd9-symbols-read-at-each-use.md) | One tenant's remote writes stopped all others' | outage | fixed |
 | [DUR1](dur1-a-restart-beside-a-hung-disk.md) | A restart beside a hung disk stopped the logs until the hang ended | outage | fixed |
+| [HIS3](his3-an-impaired-gatherer-kept-batches.md) | One host's blocked port held senders on the healthy hosts for up to 20 s | outage | fixed |
 | [LIM1](lim1-slow-log-nodes-were-hung-up-on.md) | Clients hung up on slow log nodes, and asked everything again | outage | fixed |
+| [LIM2](lim2-dead-queries-kept-a-cluster-down.md) | Dead queries kept a cluster down after a shortage | outage | partly fixed |
 | [OPE4](ope4-a-refused-build-marked-its-folders.md) | A host that was tried on a build too new for its cluster could not go back | outage, in no release | fixed |
 | [RES9 and OPE7](res9-a-lost-tombstone-failed-every-backup.md) | A lost tombstone failed every backup | outage | fixed for backups |
 | [RES10](res10-a-dead-host-of-three.md) | A dead host of three could not be replaced by a new one | outage | fixed |
 | [WRI4](wri4-a-request-in-parts-got-503-for-ever.md) | A `_bulk` that was saved in parts got 503 at every try after the key window | outage | fixed |
 | [BND11](bnd11-label-over-16-mib.md) | A label of 16 MiB made PromQL say 500 | other broken promise | fixed |
 | [DES1, DES2](des1-des2-a-deletes-steps-had-their-own-timeouts.md) | A delete's steps had timeouts of their own | refusal of ordinary use | fixed |
+| [DUR2](dur2-a-query-node-cut-from-the-blob-store.md) | A query node that could read no history stayed ready | other broken promise | fixed |
 | [EXT10](ext10-remote-write-in-seconds.md) | Remote write in seconds landed in 1970 | other broken promise | fixed, but for the time 0 |
 | [HIS1](his1-promql-timeout-without-retry-after.md) | A PromQL timeout was 503 without `Retry-After` | other broken promise | fixed |
 | [USR4](usr4-client-drops-promql-errors.md) | The Go client dropped the code of PromQL's errors | other broken promise | fixed |
