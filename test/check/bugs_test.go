@@ -176,6 +176,7 @@ var plantedBugs = []plantedBug{
 			"r.giveNotice(rule, r.newRecord(rule, s, now, 0), nil)\ntime.Sleep(100 * time.Millisecond)\nr.mu.Lock()\nr.setUnrecorded(false)\nr.mu.Unlock()\n", kills},
 	{history.Refusals, "a shipper's first try is told that it is a repeat", "gateway/elastic/sift.go",
 		"it.savedNow = it.savedNow || receipt.HasSaved(row)", "it.savedNow = false", kills + " --also=bulk"},
+	{history.Windows, "a rule's next window may begin at any time", "alert/reach.go", "if r.stride == math.MaxInt64 {", "if true {", kills + " --also=windows"},
 	{history.Alerts, "a change is at times recorded twice", "rules/apply.go",
 		"alerts, changes, ok := r.ApplyTo(next.Alerts)",
 		"alerts, changes, ok := r.ApplyTo(next.Alerts)\nif next.Version%8 == 0 {\nchanges = append(changes, changes...)\n}", kills},

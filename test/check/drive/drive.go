@@ -59,6 +59,7 @@ type Driver struct {
 	dropped     sync.Map // when each stay's drop was acknowledged, by its number as text
 	lanes       []*lane
 	pager       *pager
+	laggard     *laggard
 	lastID      atomic.Int64
 	scripts     atomic.Int64
 
@@ -120,6 +121,9 @@ func New(cfg Config, record *history.Recorder) (*Driver, error) {
 	}
 	var err error
 	d.pager, err = d.newPager()
+	if err == nil {
+		d.laggard, err = d.newLaggard()
+	}
 	return d, err
 }
 
@@ -235,6 +239,9 @@ func (d *Driver) Start(withWriters bool) (stop func(limit time.Duration) (inTime
 		}
 	}
 	d.pager.start(ctx, withWriters)
+	if d.laggard != nil && withWriters {
+		d.laggard.start(ctx)
+	}
 	return func(limit time.Duration) bool {
 		cancel()
 		return d.converge(limit)

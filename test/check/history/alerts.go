@@ -31,6 +31,29 @@ type Alerting struct {
 	History []string `json:",omitzero"`
 	// Report is the reply to a GET of InstantRule.
 	Report *Report `json:",omitzero"`
+	// Job is one that was acknowledged, and JobChange what the webhook of the feature Windows got.
+	Job       *Job       `json:",omitzero"`
+	JobChange *JobChange `json:",omitzero"`
+}
+
+// The feature Windows has two rules, with JobWindow for their window and their period. Each job that one of them sees is an alert.
+const (
+	JobsInSQL, JobsInPromQL = "sql", "promql"
+	JobWindow               = 6 * time.Second
+)
+
+// A Job is an event or a sample for one of those.
+type Job struct {
+	Rule, Name string
+	Time       time.Time
+}
+
+// A JobChange is a change of one of them.
+type JobChange struct {
+	Rule, State string
+	Labels      struct{ Job string }
+	Seq         int
+	Now         time.Time
 }
 
 // A Step moves a key's level.

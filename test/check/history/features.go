@@ -14,11 +14,12 @@ const (
 	Marks        = "marks"        // events with ids and keyed requests that come again, however late
 	Samples      = "samples"      // of metrics, which come again by remote write and OTLP, and are read in PromQL and SQL
 	Crowds       = "crowds"       // panels that differ only in a filter, and answers in instalments
+	Windows      = "windows"      // senders that lag, and rules whose windows are as long as their periods
 	Summaries    = "summaries"    // aggregations that summaries answer, with derived fields and weights
 )
 
 // Features lists them all.
-var Features = []string{Search, Derived, Weights, Tails, Sources, Replacements, Marks, Samples, Summaries, Crowds}
+var Features = []string{Search, Derived, Weights, Tails, Sources, Replacements, Marks, Samples, Summaries, Crowds, Windows}
 
 // FromSummaries is the Message of an Explain that was told of summaries.
 const FromSummaries = "from summaries"

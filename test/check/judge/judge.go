@@ -112,6 +112,9 @@ func Judge(ops []*history.Op) *Verdict {
 	if slices.Contains(v.also, history.Crowds) {
 		v.requireCrowds()
 	}
+	if slices.Contains(v.also, history.Windows) {
+		v.checkWindows()
+	}
 	v.checkValid()
 	slices.SortStableFunc(v.Violations, func(a, b Violation) int { return cmp.Compare(a.at(), b.at()) })
 	return v
