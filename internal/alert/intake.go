@@ -194,6 +194,7 @@ func (in *intake) takeIn(now logtypes.Time, replies []intakeReply) {
 			in.suspects = append(in.suspects, status.Key)
 			o := outage{now.Add(-*status.Stalled), now.Add(-*status.Seen)}
 			if slices.Contains(asked, status.Key) && o.length() >= briefStall && saved[status.Key] < o.From.Add(briefStall) {
+				o.Until = min(now, o.Until.Add(intakeLasts)) // so that the hold outlasts the wait for the sender's next try
 				lazymap.Put(&in.stalls, status.Key, in.stalls[status.Key].or(o))
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/beat"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/stall"
 	"github.com/lanternwatch/shardlog/internal/place"
 	"github.com/lanternwatch/shardlog/internal/shard"
@@ -116,6 +117,21 @@ func TestNoAlertResolvesBecauseTheClusterTookNoWrites(t *testing.T) {
 				c.audience.wantHooked(c.t, "firing a, unknown, known")
 			})
 		})
+	}
+}
+
+// USR2. As long again as the first two failures were apart would end just as the third is due, before any round has heard of that.
+func TestAHoldLastsFromOneOfASendersTriesToTheNext(t *testing.T) {
+	const backoff = 4 * time.Second
+	in, id := new(intake), shard.DatasetID{Name: "d"}
+	for at := time.Duration(0); at < time.Minute; at += intakeEvery {
+		seen := at - max(0, at-intakeEvery).Truncate(backoff)
+		status := stall.Status[shard.DatasetID]{Key: id, Stalled: new(at), Seen: &seen}
+		now := logtypes.Time(time.Hour + at)
+		in.takeIn(now, []intakeReply{{RanFor: time.Hour, Datasets: []stall.Status[shard.DatasetID]{status}}})
+		if at > backoff && in.stalls[id].holdsUntil() <= now.Add(intakeEvery) {
+			t.Fatalf("the hold ends after %v", at)
+		}
 	}
 }
 
