@@ -47,9 +47,9 @@ These are from `up` on three shared cores, with 40 alerts for each rule and `eve
 
 | | fe104f07 | After |
 | --- | --- | --- |
-| From a receipt to its page, in SQL: median, and worst | 0.49 to 0.58 s, 1.03 s | 0.49 to 0.52 s, 0.98 s |
-| The same in PromQL | 0.47 to 0.56 s, 1.00 s | 15.5 s, 15.97 s |
-| Evaluations in 20 s, with a window and a period of 2 s | 10 | 20 |
+| From a receipt to its page, in SQL: median, and worst | 0.49 to 0.58 s, 1.03 s | 0.49 to 0.52 s, 1.00 s |
+| The same in PromQL | 0.47 to 0.56 s, 1.00 s | 15.50 to 15.55 s, 16.01 s |
+| Evaluations in 20 s, with a window and a period of 2 s | 10 | 21 |
 | The same with a window of 4 s | 10 | 10 |
 
 After 20 s without ingest, log or blob nodes, rules over a window were `known` again in 13 to 21 s. The calls to ingest nodes were not measured.

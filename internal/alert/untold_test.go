@@ -21,6 +21,16 @@ func (c *simCluster) silence(id rules.ID, host string) {
 	c.append(id, &rules.PutSilence{Tenant: id.Tenant, Silence: silence})
 }
 
+// pageAndSilence has a rule tell only PagerDuty of an alert, and then silences that.
+func (c *simCluster) pageAndSilence() rules.ID {
+	id, _ := c.addRule()
+	c.retarget(id, plainRule+" ", pager)
+	c.fire("a")
+	c.wantOpen(2*time.Second, "a", notify.PagerDuty)
+	c.silence(id, "a")
+	return id
+}
+
 // U1.
 func TestOnlyAnAddedTargetIsToldOfWhatHolds(t *testing.T) {
 	withCluster(t, 2, 1, func(c *simCluster) {
@@ -45,11 +55,7 @@ func TestOnlyAnAddedTargetIsToldOfWhatHolds(t *testing.T) {
 // U1.
 func TestATargetThatIsAddedInASilenceIsToldWhenThatEnds(t *testing.T) {
 	withCluster(t, 2, 1, func(c *simCluster) {
-		id, _ := c.addRule()
-		c.retarget(id, plainRule+" ", pager)
-		c.fire("a")
-		c.wantOpen(2*time.Second, "a", notify.PagerDuty)
-		c.silence(id, "a")
+		id := c.pageAndSilence()
 		c.retarget(id, plainRule, pager, everyKind[0])
 		c.wantOpen(50*time.Second, "", notify.Webhook)
 		time.Sleep(20 * time.Second)
@@ -63,11 +69,7 @@ func TestATargetThatIsAddedInASilenceIsToldWhenThatEnds(t *testing.T) {
 func TestATargetThatWasNeverToldGetsNoRepeatAndNoEnd(t *testing.T) {
 	for _, isDeleted := range []bool{false, true} {
 		withCluster(t, 2, 1, func(c *simCluster) {
-			id, _ := c.addRule()
-			c.retarget(id, plainRule+" ", pager)
-			c.fire("a")
-			c.wantOpen(2*time.Second, "a", notify.PagerDuty)
-			c.silence(id, "a")
+			id := c.pageAndSilence()
 			c.retarget(id, plainRule, everyKind...)
 			c.wantOpen(2*repeatEvery, "", notify.Webhook, notify.Alertmanager)
 			if isDeleted {
