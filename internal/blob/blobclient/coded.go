@@ -48,7 +48,7 @@ func (r *codedRead) run(ctx context.Context, offset, length int64, timeout time.
 	reads, ctx := errgroup.WithContext(ctx)
 	for i, part := range ranges {
 		reads.Go(func() (err error) {
-			parts[i], err = r.readOrRebuild(ctx, part)
+			parts[i], err = r.readByChunks(ctx, part)
 			return err
 		})
 	}
@@ -61,8 +61,8 @@ func (r *codedRead) run(ctx context.Context, offset, length int64, timeout time.
 	return slices.Clip(parts[0][:end-offset]), nil
 }
 
-// readOrRebuild's error is blob.ErrDamaged only if that is what each fragment that failed has said.
-func (r *codedRead) readOrRebuild(ctx context.Context, part stripe.Range) ([]byte, error) {
+// readOrRebuild's error is blob.ErrDamaged only if that is what each fragment that failed has said. It also returns how many did.
+func (r *codedRead) readOrRebuild(ctx context.Context, part stripe.Range) (_ []byte, damaged int, _ error) {
 	type answer struct {
 		index int
 		data  []byte
@@ -104,11 +104,11 @@ func (r *codedRead) readOrRebuild(ctx context.Context, part stripe.Range) ([]byt
 			ask(part.Index)
 		}
 		if !direct && have+waiting < r.layout.Data {
-			return nil, failure
+			return nil, damaged, failure
 		}
 		select {
 		case <-ctx.Done():
-			return nil, ctx.Err()
+			return nil, damaged, ctx.Err()
 		case <-hedge.C:
 			if others < len(r.addrs) && read.mayHedge() {
 				others = max(others+1, r.layout.Data)
@@ -117,7 +117,7 @@ func (r *codedRead) readOrRebuild(ctx context.Context, part stripe.Range) ([]byt
 			if a.index == part.Index && a.err == nil {
 				c.hedgeAfter.firstAnswered(others > 0 || read.wasSlow())
 				c.slowReaders.Quick(own)
-				return a.data, nil
+				return a.data, damaged, nil
 			}
 			if a.index == part.Index {
 				others, direct = max(others, r.layout.Data), false
@@ -127,7 +127,9 @@ func (r *codedRead) readOrRebuild(ctx context.Context, part stripe.Range) ([]byt
 			if a.err == nil {
 				ranges[a.index] = a.data
 				have++
-			} else if !errors.Is(a.err, blob.ErrDamaged) {
+			} else if errors.Is(a.err, blob.ErrDamaged) {
+				damaged++
+			} else {
 				failure = a.err
 			}
 		}
@@ -136,7 +138,8 @@ func (r *codedRead) readOrRebuild(ctx context.Context, part stripe.Range) ([]byt
 				read.overtook(own)
 			}
 			c.degraded.Inc()
-			return r.layout.Rebuild(ranges, part.Index)
+			data, err := r.layout.Rebuild(ranges, part.Index)
+			return data, damaged, err
 		}
 	}
 }

@@ -3,10 +3,12 @@ package blobclient
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/blob/checksum"
 	"github.com/lanternwatch/shardlog/internal/blob/protocol"
+	"github.com/lanternwatch/shardlog/internal/blob/stripe"
 )
 
 // A node refuses a range if any chunk in it is damaged. If all do, each chunk may yet be intact on one of them.
@@ -43,4 +45,20 @@ func (c *Client) getInPieces(ctx context.Context, name string, offset, length in
 		return nil, err
 	}
 	return append(head, tail...), nil
+}
+
+// readByChunks reads a fragment's share of one of those pieces. A fragment's chunks are not in step with the object's,
+// so the share may lie in two, of which each needs other fragments to be rebuilt. getInPieces halves any longer range.
+func (r *codedRead) readByChunks(ctx context.Context, part stripe.Range) ([]byte, error) {
+	data, damaged, err := r.readOrRebuild(ctx, part)
+	first := checksum.ChunkBytes - part.Offset%checksum.ChunkBytes
+	if err == nil || damaged < 2 || part.Length <= first || part.Length >= 2*checksum.ChunkBytes {
+		return data, err
+	}
+	head, err := r.readByChunks(ctx, stripe.Range{Index: part.Index, Offset: part.Offset, Length: first})
+	if err != nil {
+		return nil, err
+	}
+	tail, err := r.readByChunks(ctx, stripe.Range{Index: part.Index, Offset: part.Offset + first, Length: part.Length - first})
+	return slices.Concat(head, tail), err
 }

@@ -9,6 +9,8 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
+	"github.com/lanternwatch/shardlog/internal/blob/checksum"
+	"github.com/lanternwatch/shardlog/internal/blob/stripe"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/test/isolate"
 )
@@ -84,6 +86,11 @@ func TestFragmentsThatAreAllDamagedInDifferentPlacesAreReadAndRebuilt(t *testing
 		c.start(n)
 	}
 	c.readAll(c.newClient(), all)
+	c.awaitRebuilt(name)
+	c.awaitCoded(all, threeThree)
+}
+
+func (c *cluster) awaitRebuilt(name string) {
 	c.eventually("every fragment is rebuilt", func() error {
 		for _, n := range c.nodes {
 			for _, part := range n.volume.Parts(name) {
@@ -94,7 +101,46 @@ func TestFragmentsThatAreAllDamagedInDifferentPlacesAreReadAndRebuilt(t *testing
 		}
 		return nil
 	})
-	c.awaitCoded(all, threeThree)
+}
+
+// COR3. The second fragment's chunks are not in step with the object's, and each of them can be rebuilt.
+func TestFragmentsThatAreDamagedInNeighbouringChunksAreReadAndRebuilt(t *testing.T) {
+	for _, oneIsDown := range []bool{false, true} {
+		t.Run(fmt.Sprint(oneIsDown), func(t *testing.T) {
+			c := newCluster(t, 7, 3, codingPace)
+			name := shard.BlobID{Era: 1}.Name(1)
+			all := objects{name: 200_000}
+			content := blobtest.Content(name, all[name])
+			if err := c.client.Put(t.Context(), name, content); err != nil {
+				t.Fatal(err)
+			}
+			c.awaitCoded(all, fourTwo)
+			holders := map[int]*testNode{}
+			for _, n := range c.nodes {
+				for _, part := range n.volume.Parts(name) {
+					f, _ := stripe.Parse(part.Name)
+					holders[f.Index] = n
+				}
+			}
+			for _, n := range c.nodes {
+				n.stop()
+			}
+			fragments := must(fourTwo.Encode(content))
+			for index, chunk := range []int{2, 2, 3} {
+				c.spoil(holders[index], fragments[index][chunk*checksum.ChunkBytes:][:32])
+			}
+			for _, n := range c.nodes {
+				if !oneIsDown || n != holders[0] {
+					c.start(n)
+				}
+			}
+			c.readAll(c.newClient(), all)
+			if oneIsDown {
+				c.start(holders[0])
+			}
+			c.awaitRebuilt(name)
+		})
+	}
 }
 
 func TestOneCopyIsEnoughToReadAndToRebuildFrom(t *testing.T) {
