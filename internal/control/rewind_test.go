@@ -33,7 +33,7 @@ func TestARewindLeavesTokensAndGroupsWhatWasLeftOfTheirTime(t *testing.T) {
 			ends[heir] = ends[maker]
 			delete(ends, maker)
 		}
-		for range 2 {
+		for rewind := range time.Duration(2) {
 			token(30 * day)
 			right := token(30 * day)
 			c.leap(2 * time.Hour)
@@ -54,7 +54,7 @@ func TestARewindLeavesTokensAndGroupsWhatWasLeftOfTheirTime(t *testing.T) {
 			groups := n.view.Groups("acme")
 			for token, want := range ends {
 				end := c.grant(n, token).Expires
-				if late := end.Std().Sub(want); late < 0 || late > 4*WitnessEvery {
+				if late := end.Std().Sub(want); late < 0 || late > (rewind+1)*20*time.Second {
 					t.Errorf("a token that should end at %v ends %v later", want, late)
 				}
 				if g, isHeir := groups[token]; isHeir && g.Expires != end {

@@ -96,9 +96,9 @@ func TestSendersOnTimersAreStillHeldAfterAStall(t *testing.T) {
 
 func TestSendersOnTimersAreHeldAtAnyRate(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
-	for _, perSecond := range []float64{5, 8, 20, 100} {
+	for _, perSecond := range []float64{5, 8, 20, 100, 1000} {
 		var arrivals []time.Duration
-		for at := 0.0; at < 600; at += random.ExpFloat64() / perSecond {
+		for at := 0.0; at < min(600, 120_000/perSecond); at += random.ExpFloat64() / perSecond {
 			read := time.Duration(at * float64(time.Second)).Truncate(25 * time.Millisecond) // as the port does
 			arrivals = append(arrivals, read)
 		}
@@ -162,7 +162,7 @@ func TestSendersThatAwaitReceiptsAreLetOffOnACrowdedNodeToo(t *testing.T) {
 	for _, senders := range []int{1, 2, 8} {
 		for _, think := range []time.Duration{0, 30 * time.Millisecond, 90 * time.Millisecond} {
 			now := timelineStart
-			if holds := crowded().await(senders, think, &now, now.Add(time.Minute)); holds > 20 || senders == 1 && think == 0 && holds > 0 {
+			if holds := crowded().await(senders, think, &now, now.Add(time.Minute)); holds > 16 || senders == 1 && think == 0 && holds > 0 {
 				t.Errorf("%d senders that think for %v were held %d times in a minute", senders, think, holds)
 			}
 		}

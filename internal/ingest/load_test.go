@@ -60,7 +60,7 @@ func traffic(t *testing.T, cfg Config, nodeCount, senders int, period time.Durat
 
 func TestProducersOnTimersShareBlocks(t *testing.T) {
 	batches, blocks, longest := traffic(t, Config{}, 1, 20, time.Second)
-	if blocks > batches/4 || longest > defaultTick+saveTakes {
+	if blocks > batches/4 || longest > 250*time.Millisecond+saveTakes { // the manual's tick
 		t.Fail()
 	}
 }

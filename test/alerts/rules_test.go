@@ -25,7 +25,7 @@ func TestHealthyCluster(t *testing.T) {
 	for name, test := range map[string]func(*testing.T, *harness.Cluster, tenant){
 		"life": lifeOfARule, "labels": labelsAndValues, "hold": holdsFor, "unusable": unusableAnswers, "refusals": refusals,
 		"receivers": badReceivers, "dashboards": dashboards, "commands": commands, "alertmanager": realAlertmanager, "dropped": droppedTenant,
-		"join": ruleOverTwoDatasets, "backlog": fullBacklog, "secrets": secretsOfTargets,
+		"join": ruleOverTwoDatasets, "backlog": fullBacklog, "secrets": secretsOfTargets, "limit": changedLimit,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -130,6 +130,25 @@ func holdsFor(t *testing.T, _ *harness.Cluster, me tenant) {
 	me.awaitState("long", "ok")
 	if history, err := me.RuleHistory(t.Context(), "long"); err != nil || len(alertChanges(history)) > 0 {
 		t.Errorf("an alert that was only pending has the history %+v, %v", history, err)
+	}
+}
+
+func changedLimit(t *testing.T, c *harness.Cluster, me tenant) {
+	me.send(`{"service": "a", "n": 1}`, `{"service": "b", "n": 1}`, `{"service": "c", "n": 1}`)
+	me.put(client.Rule{Name: "r", SQL: positiveSums, Every: "1s"})
+	me.awaitState("r", "firing")
+	_, err := c.Admin().PutTenant(t.Context(), me.name, client.Limits{"alerts_per_rule": 2})
+	me.must(err)
+	harness.Eventually(t, "the rule goes by the lowered limit", func() error {
+		if status := me.awaitState("r", "unknown"); !strings.Contains(status.Error, "alerts_per_rule") {
+			return errors.New(status.Error)
+		}
+		return nil
+	})
+	_, err = c.Admin().PutTenant(t.Context(), me.name, client.Limits{"alerts_per_rule": 3})
+	me.must(err)
+	if status := me.awaitState("r", "firing"); len(status.Alerts) != 3 {
+		t.Errorf("under the raised limit, got %+v", status)
 	}
 }
 

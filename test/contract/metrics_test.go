@@ -2,6 +2,7 @@ package contract
 
 import (
 	"bytes"
+	"encoding/json"
 	"fmt"
 	"io"
 	"maps"
@@ -70,9 +71,9 @@ func (m sampleModel) send(c caller, r *rand.Rand) {
 		m[[2]int{pod, second}] = max(m[[2]int{pod, second}], v)
 		series = append(series, timeSeries(int64(second), float64(v), "__name__", fmt.Sprint("m", pod%3), "pod", fmt.Sprint(pod)))
 	}
-	key := uuid.NewString()   // which has deleted samples saved again
-	for range 1 + r.IntN(2) { // as a retry would
-		c.remoteWrite(series, "Idempotency-Key", key).has(http.StatusNoContent, "")
+	// A new key has deleted samples saved again. Each try has its own, so that a repeat is stored as one without a key is.
+	for range 1 + r.IntN(2) {
+		c.remoteWrite(series, "Idempotency-Key", uuid.NewString()).has(http.StatusNoContent, "")
 	}
 }
 
@@ -117,12 +118,36 @@ func TestMetrics(t *testing.T) {
 	for name, test := range map[string]func(*testing.T, *harness.Cluster, caller){
 		"once": testASampleCountsOnce, "values": testOddValuesAndLabels, "others": testOtherEventsAreLeftAlone, "refusals": testRefusalsOfSamples,
 		"limits": testLimitsOfPromQL, "listings": testListingsOfSeries, "deletes": testDeletesOfSamplesByValue, "retention": testRetentionOfSamples,
-		"steps": testKeptStepsChangeNoAnswer, "series": testRecalledSeriesChangeNoAnswer,
+		"steps": testKeptStepsChangeNoAnswer, "series": testRecalledSeriesChangeNoAnswer, "present": testASampleOfThePresentIsSeenAtOnce,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			test(t, c, newTenant(t, c, name))
 		})
+	}
+}
+
+// A node's clock may trail the test's a little, so the first answer that is not from before the sample is judged.
+func testASampleOfThePresentIsSeenAtOnce(t *testing.T, _ *harness.Cluster, me caller) {
+	dated, series := time.Now().UnixMilli(), timeSeries(0, 7, "__name__", "m")
+	series.Samples[0].Timestamp = dated
+	me.remoteWrite([]prompb.TimeSeries{series}).has(http.StatusNoContent, "")
+	for evaluated := int64(0); evaluated < dated; time.Sleep(time.Millisecond) {
+		var answer struct {
+			Data struct{ Result []struct{ Value [2]any } }
+		}
+		asked, reply := time.Now(), me.call("GET", "/api/v1/query?query="+url.QueryEscape("sum(m) or vector(0)"), "").ok()
+		if err := json.Unmarshal(reply.body, &answer); err != nil || len(answer.Data.Result) != 1 {
+			t.Fatalf("got %s, %v", reply.body, err)
+		}
+		seconds, _ := answer.Data.Result[0].Value[0].(float64)
+		evaluated = int64(math.Round(1000 * seconds))
+		if behind := asked.Sub(time.UnixMilli(evaluated)); behind > 5*time.Second {
+			t.Fatalf("a query without a time is evaluated %v before it was sent", behind)
+		}
+		if evaluated >= dated {
+			reply.has(http.StatusOK, `,"7"]`)
+		}
 	}
 }
 

@@ -138,10 +138,10 @@ func TestAStreamIsSummarizedOnceAndSoon(t *testing.T) {
 		// mostScanned is of the last hour's rows, at any moment.
 		mostScanned uint64
 	}{
-		{100_000, 10 * time.Second, 4 * time.Hour, 3_500_000},
-		{20_000, 10 * time.Second, 4 * time.Hour, 3_000_000},
-		{5000, 40 * time.Second, 4 * time.Hour, 2_000_000},
-		{300, 4 * time.Minute, 26 * time.Hour, 300_000},
+		{100_000, 10 * time.Second, 4 * time.Hour, 2_700_000},
+		{20_000, 10 * time.Second, 4 * time.Hour, 2_400_000},
+		{5000, 40 * time.Second, 4 * time.Hour, 1_500_000},
+		{300, 4 * time.Minute, 26 * time.Hour, 100_000},
 	} {
 		t.Run(fmt.Sprint(c.rate), func(t *testing.T) {
 			r, late := newSummaryRun(t), uint32(0)

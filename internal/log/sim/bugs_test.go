@@ -95,6 +95,7 @@ var plantedWitnessBugs = []plantedBug{
 	{"believe an assertion without a witness", "protocol/witness.go", "return (witnesses + 1) / 2", "return witnesses / 3"},
 	{"take testimony for another sequencer", "protocol/witness.go", " && t.Standing == c.Standing", ""},
 	{"assert its lead before committing in the new epoch", "core/witness.go", " || s.seal > s.upheld", ""},
+	{"assert its lead in spite of its pledge", "core/witness.go", " || s.pledge != nil", ""},
 	{"testify as a run that has been replaced", "core/witness.go", "uint64(p.incarnation)", "0"},
 	{"testify while recovering", "core/witness.go", " || r.recoveryState == recovering", ""},
 }

@@ -62,3 +62,34 @@ func TestAWitnessThatWasReplacedIsNotBelieved(t *testing.T) {
 		s.finish()
 	})
 }
+
+// A sequencer has pledged while the third voter was paused, so its replacement, on a copy of its disk,
+// recovers without that one. Both then wake, and agree on the epoch and on every incarnation.
+func TestAWitnessThatAPledgeLeavesOutIsNotBelieved(t *testing.T) {
+	someSeeds(t, "abc", func(s script) {
+		s.asksWitnesses = true
+		s.askAll(s.logs, 5*time.Second)
+		o := s.oracle(0)
+		logs, sequencer, wakeAt := []*oracle{o}, o.sequencer, s.now+25*time.Second
+		holder, absent := s.hosts[(sequencer.index+1)%3], s.hosts[(sequencer.index+2)%3]
+		s.cutOff(absent)
+		absent.pausedUntil = wakeAt
+		s.askAll(logs, 12*time.Second)
+		copied := sequencer.dir.Clone()
+		s.replaceFor(sequencer, wakeAt-s.now, func() bool {
+			s.cutOff(holder)
+			return true
+		})
+		s.stop(sequencer, false)
+		sequencer.dir = copied
+		s.start(sequencer)
+		returned := o.returned
+		s.askAll(logs, 12*time.Second)
+		if o.returned == returned {
+			s.failf("the replacement has not recovered")
+		}
+		s.runFor(wakeAt - s.now)
+		s.askAll(logs, 3*time.Second)
+		s.finish()
+	})
+}

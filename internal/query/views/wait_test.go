@@ -3,6 +3,7 @@ package views
 import (
 	"context"
 	"log/slog"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -57,6 +58,12 @@ func stateWith(from *state.State, views ...*view) *state.State {
 	return draft.State
 }
 
+// beginRepair adds a repair that can only be compared. A real one needs blocks, and the package state tests that it shows so.
+func beginRepair(s *state.State) {
+	repairs := reflect.ValueOf(s).Elem().FieldByName("repairs")
+	reflect.NewAt(repairs.Type(), repairs.Addr().UnsafePointer()).Elem().Set(reflect.MakeSlice(repairs.Type(), 1, 1))
+}
+
 func TestAQueryIsWokenOnlyByWhatItWaitsFor(t *testing.T) {
 	const anyChange, newEpoch, newPanes, buildEnd = policy.AnyChange, policy.NewEpoch, policy.NewPanes, policy.BuildEnd
 	all := []policy.Awaited{anyChange, newEpoch, newPanes, buildEnd}
@@ -65,6 +72,7 @@ func TestAQueryIsWokenOnlyByWhatItWaitsFor(t *testing.T) {
 		wakes []policy.Awaited
 	}{
 		"another view gets panes": {func(mt *maintainer, _ *view) { mt.states[0] = stateWith(mt.current(), mt.active[1]) }, nil},
+		"a repair gets on":        {func(mt *maintainer, _ *view) { beginRepair(mt.current()) }, all[:1]},
 		"the set advances":        {func(mt *maintainer, _ *view) { mt.current().Epoch = new(state.Epoch) }, all[:2]},
 		"its view gets panes": {func(mt *maintainer, own *view) { mt.states[0] = stateWith(mt.current(), own) },
 			[]policy.Awaited{anyChange, newPanes}},
