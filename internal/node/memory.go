@@ -120,8 +120,8 @@ type heapGoal struct {
 	inWaves bool
 	// limit is the runtime's.
 	limit float64
-	bytes   float64
-	set     time.Time
+	bytes float64
+	set   time.Time
 }
 
 // percent returns the garbage to allow beside so many live bytes, of which some have pointers.
