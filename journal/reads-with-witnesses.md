@@ -34,7 +34,8 @@ The simulator asks every node for testimony, at delays of up to 100 ms, and chec
 | A claim before the seal | seed 8, and the fault checker |
 | The hash leaves incarnations out | `TestAWitnessThatWasReplacedIsNotBelieved` |
 | A recovering replica testifies | seed 5,250 |
-| A claim, or testimony, in spite of a pledge | **Not caught** in two minutes of seeds each. A pledged replica does not follow another sequencer, and a pledge is used only by a new incarnation, so these guards may be redundant. They stay, since a round has them too. |
+| A claim in spite of a pledge | `TestAWitnessThatAPledgeLeavesOutIsNotBelieved`. Random seeds missed it, and the guard was [wrongly thought redundant](runs/review-of-loosened-tests.md#planted-bugs) |
+| Testimony in spite of a pledge | Nothing can, since a pledged replica follows only the holder. The guard stays, since a round has it too |
 
 ## Gain
 
