@@ -34,6 +34,8 @@ var attacks = []attack{
 	{"costly-functions", "", costlyFunctions},
 	{"many-views", "200", manyViews},
 	{"costly-alerts", "200", costlyAlerts},
+	{"costly-promql", "200", costlyPromQL},
+	{"costly-samples", "204 ", costlySamples},
 	{"decoded-text", "200", decodedText},
 	{"largest-bodies", "", largestBodies},
 	{"field-names", "422 quota_exceeded", fieldNames},
