@@ -207,6 +207,8 @@ type call struct {
 	header       http.Header
 	body         []byte
 	isRead       bool
+	// isKeyless is set for a write that counts once without a key.
+	isKeyless bool
 	// unacknowledged is set if the key was made for this call, which then can't be a replay.
 	unacknowledged bool
 	// extraTime is how long the cluster was told that it may take.
@@ -243,7 +245,7 @@ func (c *Client) do(ctx context.Context, k call, reply any) error {
 		to = c.reads
 	}
 	// With a key, a repeat is told what the first try did, and a try that was held up does nothing.
-	if !k.isRead && k.header.Get("Idempotency-Key") == "" {
+	if !k.isRead && !k.isKeyless && k.header.Get("Idempotency-Key") == "" {
 		k.header = k.header.Clone()
 		if k.header == nil {
 			k.header = http.Header{}
@@ -342,7 +344,13 @@ func (c *Client) trySteered(ctx context.Context, to *endpoints, usual string, ma
 		base, k.timeout = picked, min(c.cfg.TryTimeout, steeredTimeout)+k.extraTime
 	}
 	var header http.Header
-	k.onReply = func(h http.Header) { header = h }
+	onReply := k.onReply
+	k.onReply = func(h http.Header) {
+		header = h
+		if onReply != nil {
+			onReply(h)
+		}
+	}
 	err = c.tryInEpoch(ctx, base, k, reply)
 	if refusal, refused := errors.AsType[*Error](err); refused && refusal.Status >= 500 && refusal.passes(k) {
 		header = nil
@@ -400,7 +408,7 @@ func (c *Client) try(ctx context.Context, base string, k call, epoch string, rep
 	if err != nil {
 		return err
 	}
-	if resp.StatusCode != http.StatusOK {
+	if resp.StatusCode != http.StatusOK && (resp.StatusCode != http.StatusNoContent || k.path != remoteWritePath) {
 		return parseError(resp, body)
 	}
 	if reply == nil {
@@ -415,13 +423,16 @@ func parseError(resp *http.Response, body []byte) *Error {
 	var reply struct{ Error Error }
 	if json.Unmarshal(body, &reply) != nil || reply.Error.Code == "" {
 		reply.Error = Error{Code: "http", Message: resp.Status} // from a load balancer, say
-		var ofPrometheus struct { // It has Shardlog's other fields beside its text.
+		var ofPrometheus struct {                               // It has Shardlog's other fields beside its text.
 			Error
 			Text string `json:"error"`
 		}
 		if json.Unmarshal(body, &ofPrometheus) == nil && ofPrometheus.Code != "" && ofPrometheus.Text != "" {
 			reply.Error = ofPrometheus.Error
 			reply.Error.Message = ofPrometheus.Text
+		}
+		if resp.Request != nil && strings.HasSuffix(resp.Request.URL.Path, remoteWritePath) && len(body) > 0 { // Its errors are plain text.
+			reply.Error.Message = fmt.Sprintf("%.1000s", bytes.TrimSpace(body))
 		}
 		if bytes.Contains(body, []byte("to an HTTPS server")) {
 			reply.Error.Message = "this address speaks TLS: use https://"

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -74,4 +75,24 @@ func (c *Client) PromQL(ctx context.Context, q PromQuery) (*PromAnswer, error) {
 		return nil, err
 	}
 	return answer, nil
+}
+
+const remoteWritePath = "/api/v1/write"
+
+// SamplesLeftOut is the Code of an Error of WriteSamples that has saved all the samples but those which it names.
+const SamplesLeftOut = "samples_left_out"
+
+// WriteSamples sends a request of Prometheus's remote write, in version 1 and not compressed, and counts the samples that were saved.
+// With anew, it saves even those that a delete has just taken.
+func (c *Client) WriteSamples(ctx context.Context, dataset string, request []byte, anew bool) (saved int, err error) {
+	const written = "X-Prometheus-Remote-Write-Samples-Written"
+	header := http.Header{"Content-Type": {"application/x-protobuf"}, "Content-Encoding": {"identity"}, "Shardlog-Dataset": {dataset}}
+	k, count := call{method: http.MethodPost, path: remoteWritePath, header: header, body: request, isKeyless: !anew}, ""
+	k.onReply = func(h http.Header) { count = h.Get(written) }
+	err = c.do(ctx, k, nil)
+	if refusal, isRefusal := errors.AsType[*Error](err); isRefusal && count != "" {
+		refusal.Code = SamplesLeftOut
+	}
+	saved, _ = strconv.Atoi(count) // It is zero if there is none.
+	return saved, err
 }

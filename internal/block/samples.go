@@ -48,6 +48,12 @@ var (
 	specialValues = [ordinary]float64{math.Float64frombits(StaleBits), math.NaN(), math.Inf(-1), math.Inf(1), math.Copysign(0, -1)}
 )
 
+// SpecialValue returns the value that a sample's SpecialField stands for.
+func SpecialValue(name string) (v float64, isSpecial bool) {
+	i := slices.Index(specialNames[:], name)
+	return specialValues[max(i, 0)], i >= 0
+}
+
 func isSpecial(v float64) bool {
 	const exponent, sign = 0x7ff << 52, 1 << 63
 	bits := math.Float64bits(v)

@@ -170,7 +170,7 @@ func (t *SeriesTable) encodeValues(b *Block) error {
 				if at, present := c.Index(row); present && c.Kind == Int {
 					values[row] = float64(c.Int(at))
 				} else if present {
-					values[row] = specialValues[max(slices.Index(specialNames[:], c.Text(at)), 0)]
+					values[row], _ = SpecialValue(c.Text(at))
 				}
 			}
 		}

@@ -48,6 +48,9 @@ func (c *Client) Holds(ctx context.Context, id shard.DatasetID) (h Holding, err 
 // checkRepeats refuses such a delete, even if it is forced.
 func (c *Client) checkRepeats(ctx context.Context, id shard.DatasetID, d Deletion, meaning shard.Meaning, condition *sql.Condition) error {
 	mayBeValue := func(field string) bool {
+		if derived, isDerived := sql.DerivedOf(field); isDerived && !derived.ReadsAnyField() {
+			return false // It reads the members of an object, which a value never is.
+		}
 		_, isLabel := block.LabelOfField(field)
 		return field != sql.TimeField && (!isLabel || !slices.Contains(condition.Named, field)) // A search of whole events names no field.
 	}

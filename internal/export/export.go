@@ -99,6 +99,8 @@ type Export struct {
 	qualified, resolved map[string]string
 	// isDefined says that the condition names a derived field. Then resolved has just the definitions.
 	isDefined bool
+	// These say what kinds of row have been written.
+	hasSamples, hasEvents bool
 
 	reader *replay.Reader
 	// pin is the reader's name in the shards.
@@ -381,7 +383,7 @@ func (e *Export) Write(ctx context.Context, w io.Writer) error {
 			expired[s] = query.Expiry{Position: expiry.Position, Before: expiry.Before.Std()}
 		}
 	}
-	return file.finish(map[string]any{"shardlog.positions": positions, "shardlog.expired": expired})
+	return file.finish(map[string]any{"shardlog.positions": positions, "shardlog.expired": expired, "shardlog.samples": e.hasSamples && !e.hasEvents})
 }
 
 func (e *Export) writeGroup(ctx context.Context, file *parquetFile, g group, memory *budget.Account) error {
@@ -391,6 +393,11 @@ func (e *Export) writeGroup(ctx context.Context, file *parquetFile, g group, mem
 	}
 	if !slices.ContainsFunc(blocks, func(b *openBlock) bool { return b.count > 0 }) {
 		return nil
+	}
+	for i, s := range g.blocks {
+		if blocks[i].count > 0 {
+			e.hasSamples, e.hasEvents = e.hasSamples || s.IsSamples(), e.hasEvents || !s.IsSamples()
+		}
 	}
 	boundsBytes, err := file.encodeGroup(e.slot.Polite(ctx), blocks, memory)
 	e.slot.Release()

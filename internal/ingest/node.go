@@ -90,6 +90,9 @@ type Config struct {
 	// RulesLate, if set, asks how late a surge makes alert rules, given whether a tenant is being slowed. Calls do not overlap.
 	RulesLate func(ctx context.Context, slowing bool) time.Duration
 
+	// CountEvents, if set, counts those of a dataset that a query would see.
+	CountEvents func(context.Context, shard.DatasetID) (int64, error)
+
 	// Search says when a delete waits for its rows to be found.
 	Search dataset.SearchPolicy
 

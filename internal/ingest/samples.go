@@ -243,6 +243,13 @@ func (n *Node) admitSamples(ctx context.Context, id shard.DatasetID) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	holding, err := n.datasets.Holds(ctx, id)
+	if err == nil && holding == dataset.HoldsEvents && n.cfg.CountEvents != nil { // Its blocks may have only rows that are deleted.
+		var visible int64
+		visible, err = n.cfg.CountEvents(ctx, id)
+		if visible == 0 {
+			holding = dataset.HoldsNothing
+		}
+	}
 	switch {
 	case err != nil && took: // The batch may be for another shard.
 		return nil
@@ -251,7 +258,7 @@ func (n *Node) admitSamples(ctx context.Context, id shard.DatasetID) error {
 	}
 	n.sampleDatasets.note(id, holding != dataset.HoldsEvents)
 	if holding == dataset.HoldsEvents {
-		return apierr.New(apierr.BadRequest, "the dataset %q has events that are not samples: name another in the header Shardlog-Dataset", id.Name)
+		return apierr.New(apierr.BadRequest, "the dataset %q has events that are not samples: delete those, or name another in the header Shardlog-Dataset", id.Name)
 	}
 	return nil
 }

@@ -98,6 +98,12 @@ func (n *node) beIngest() error {
 	lateness := query.NewLatenessPoller(queryNodes, n.self.Host, queryMembers.founders(n.file))
 	queryMembers.watch(n, lateness.SetMembers)
 	cfg.RulesLate = lateness.RulesLate
+	dryRuns := query.NewDryRunner(queryNodes, queryMembers.founders(n.file))
+	queryMembers.watch(n, dryRuns.SetMembers)
+	cfg.CountEvents = func(ctx context.Context, id shard.DatasetID) (int64, error) {
+		matches, err := dryRuns.DryRun(ctx, query.DryRun{Tenant: query.Tenant{ID: id.Tenant, Limits: n.view.Limits(id.Tenant)}, Dataset: id.Name, Where: "true"})
+		return matches.Matched, err
+	}
 	role := ingest.New(cfg, n.logger, n.metrics)
 	n.add(role)
 	n.handovers = append(n.handovers, role.Leave)
@@ -112,8 +118,6 @@ func (n *node) beIngest() error {
 		control.NewAdmin(n.view, n.file.Replicas).SendHeartbeats(ctx)
 		return nil
 	})
-	dryRuns := query.NewDryRunner(queryNodes, queryMembers.founders(n.file))
-	queryMembers.watch(n, dryRuns.SetMembers)
 	n.api.DryRuns, n.api.Shedder = dryRuns, role
 	n.api.Shards = dataset.New(writer.New(writer.Config{Log: n.anyHistory, Blobs: blobs, Layout: n.layout(), Now: n.clock.Estimate, Clock: n.clock}))
 	n.api.Reconciler = &rollback.Cluster{Log: n.anyHistory, Blobs: blobs, Layout: n.layout(), KeyWindow: cfg.KeyWindow, Clock: n.clock}

@@ -104,6 +104,7 @@ func testWhatAQueryMakesIsCharged(t *testing.T, c *harness.Cluster, me caller) {
 		{`count(info(m))`, `count(info(m{i="1"}))`, 0},
 		{"count(" + copies + ")", `count(label_replace(big, "l", "$1", "long", "(.*)"))`, 0},
 		{`count(topk by (i) (1000, m))`, `count(topk by (job) (1000, m))`, 0},
+		{`count(topk by (i) (scalar(big) * 1000, m))`, `count(topk by (i) (scalar(big) * 2, m))`, 0},
 		{`count(last_over_time(m[1h:4m]))` + ballast, `count(last_over_time(sum(m)[1h:4m]))` + ballast, 600},
 		{`count(m` + at + ` or gauge{i="1"})` + ballast, `count(sum(m` + at + `) or gauge{i="1"})` + ballast, 600},
 		{`count(predict_linear(raw[5s]` + fmt.Sprint(" @ ", metricsStart+9) + `, 1))` + ballast, `count(raw` + at + `)` + ballast, 600},

@@ -203,6 +203,14 @@ func (s *snapshot) watchHeaps(a *parser.AggregateExpr, mostSeries float64) {
 		_ = s.take(int64(bytes)) // The engine asks for the failure next.
 		return
 	}
+	if math.IsInf(k, 1) { // The engine evaluates all of it first.
+		k = 1
+		observe(&a.Param, func(v promql.Vector, _ int64) {
+			if v[0].F > k {
+				k = v[0].F
+			}
+		})
+	}
 	grouping, groups, series, paid := newSignature(!a.Without, a.Grouping), map[uint64]bool{}, map[uint64]bool{}, int64(0)
 	observe(&a.Expr, func(v promql.Vector, _ int64) {
 		for _, sample := range v {

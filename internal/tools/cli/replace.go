@@ -50,6 +50,9 @@ func (c *Send) appendEvents(body []byte, origin *filesource.Origin, name string)
 	if err != nil {
 		return nil, err
 	}
+	if events.IsOfSamples() {
+		return nil, errors.New("it has samples, which can't replace a dataset: send it without --replace")
+	}
 	if name != "-" && events.IsRegular() && !c.Finished {
 		if events.IsGrowing() {
 			return nil, errors.New("it is still being written. Nothing was replaced")

@@ -91,6 +91,9 @@ func (s *sender) send(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
+	if events.IsOfSamples() {
+		return s.sendSamples(ctx, events)
+	}
 	if name != "-" && events.IsRegular() {
 		return s.sendFile(ctx, name, events)
 	}

@@ -10,7 +10,29 @@ import (
 
 	"github.com/parquet-go/parquet-go"
 	"github.com/parquet-go/parquet-go/format"
+
+	"github.com/lanternwatch/shardlog/internal/block"
 )
+
+// IsOfSamples reports whether the file is an export that has nothing but samples. It warns of one that may have some.
+func (f *File) IsOfSamples() bool {
+	var footer *parquetFooter
+	err := unpanic(func() (err error) {
+		if f.regular {
+			footer, _, err = readFooter(io.NewSectionReader(f.file, 0, f.size))
+		}
+		return err
+	})
+	if err != nil || footer == nil {
+		return false // Each says what is wrong with it, if anything.
+	}
+	mark, _ := footer.lookup("shardlog.samples")
+	_, isExport := footer.lookup("shardlog.positions")
+	if isExport && mark != "true" && slices.ContainsFunc(footer.Schema, func(e format.SchemaElement) bool { return e.Name == block.NameLabel }) {
+		f.warn("samples", "its rows are sent as plain events, which PromQL does not see, since it does not say that they are all samples. Export the samples alone, with this release")
+	}
+	return mark == "true"
+}
 
 // readParquet gives structs and maps as objects, and lists as arrays. It undoes the JSON text of an export's columns.
 func (f *File) readParquet(emit func([]byte) error) error {
