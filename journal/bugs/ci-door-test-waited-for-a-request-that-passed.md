@@ -1,7 +1,7 @@
 # A test of the door waited for ever for a request that had passed it
 
 - Status: fixed
-- Kind: wrong test
+- Kind: test
 - Found by: CI, where it hung for 45 minutes
 - Test: `TestTheDoorDatesARequestFromBeforeAStallAndKeepsItsConnection` in internal/httpserver
 - Cost: none

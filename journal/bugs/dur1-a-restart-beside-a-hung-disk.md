@@ -1,7 +1,7 @@
 # DUR1: A restart beside a hung disk stopped the logs until the hang ended
 
 - Status: fixed
-- Kind: outage
+- Kind: hang
 - Found by: a model's outside test
 - Test: `TestANodeRestartsWhileAnothersDiskHangs`, `TestANodeWhoseDiskHangsIsReplaced`, `TestARecoveryPlanDoesNotCountOnADiskThatHangs` and `TestSeedsWithAHungDisk` in internal/log/sim
 - Cost: while a disk hangs, the other two voters are bound by pledges, as beside a dead node. If one of them is then lost before the hang ends, the log waits for it ([KN32](kn32-sequences-of-lost-log-nodes.md), the second case). No message or format changed

@@ -1,7 +1,7 @@
 # DUR2: A query node that could read no history stayed ready
 
 - Status: fixed
-- Kind: other broken promise
+- Kind: broken promise
 - Found by: a model's outside test
 - Test: `TestAStoreOfWhichFewNodesAnswerCannotBeRead` in internal/blob/blobserver
 - Cost: none

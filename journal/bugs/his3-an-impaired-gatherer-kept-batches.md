@@ -1,7 +1,7 @@
 # HIS3: One host's blocked port held senders on the healthy hosts for up to 20 s
 
 - Status: fixed
-- Kind: outage
+- Kind: hang
 - Found by: a model's outside test
 - Test: `TestAnImpairedNodeGivesBackOnlyTheCallsThatAreStuck` in internal/log/logclient
 - Cost: on an impaired ingest node, a batch that meets an election gets 503, where it would have waited

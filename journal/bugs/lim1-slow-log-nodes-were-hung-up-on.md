@@ -1,7 +1,7 @@
 # LIM1: Clients hung up on slow log nodes, and asked everything again
 
 - Status: fixed
-- Kind: outage
+- Kind: hang
 - Found by: a model's outside test
 - Test: `TestASlowNodeIsAskedNothingTwice` and `TestASilentNodeIsLeftOnceThereIsABetterWay` in internal/log/logclient
 - Cost: fail-over from a paused sequencer takes one more round trip, and at most a beat of 250 ms. Leaving a connection that the network has lost, or taking a relay, takes 0.5 s longer. Each silence costs the node one handshake

@@ -1,7 +1,7 @@
 # LIM2: Dead queries kept a cluster down after a shortage
 
 - Status: partly fixed
-- Kind: outage
+- Kind: hang
 - Found by: a model's outside test
 - Test: `TestRequestsThatWaitedInACrowdCostNoWorkIfSendersGiveUp` in internal/httpserver, `TestCallsStayWithANodeThatAnswersSomeThoughItsProbeIsLate` in internal/proxy and `TestAnOverloadDoesNotMultiplyTries` in client
 - Cost: during such a storm, a query that has waited 0.4 s to be read gets 429, whatever its priority. Past its budget, the Go client waits for `Retry-After` before it tries another address. Speed at ease was not measured

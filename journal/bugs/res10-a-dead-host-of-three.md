@@ -1,7 +1,7 @@
 # RES10: A dead host of three could not be replaced by a new one
 
 - Status: fixed
-- Kind: outage
+- Kind: hang
 - Found by: a model's outside test
 - Test: `TestADeadHostOfThreeIsReplacedByANewOne` in test/contract
 - Cost: between the removal and the join, the list of members has two log nodes. Only two ran anyway
