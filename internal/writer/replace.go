@@ -85,6 +85,9 @@ func (c *Client) screenTable(ctx context.Context, id shard.DatasetID, b *Block) 
 				return err
 			}
 		}
+		if len(repeats.criteria) == 0 {
+			return nil
+		}
 		rows, err := repeats.matches(ctx, b)
 		if len(rows) > 0 {
 			return errTableHasDeleted
