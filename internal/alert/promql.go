@@ -77,15 +77,24 @@ func (d *Definition) takePromQL(written Definition, name string) error {
 
 func (e *Evaluator) querySeries(ctx context.Context, tenant query.Tenant, q promQuery, at round, timeout time.Duration) (*query.Answer, error) {
 	how := query.SampleRequest{Dataset: q.dataset, Timeout: timeout, ForAlert: true, Round: at.id}
-	answer, err := e.cfg.PromQL(ctx, tenant, q.text, at.now.Std().Add(-q.offset), how)
-	if err == nil {
-		// Against the retention, the rule's window counts from now, with an offset that it gives. PromQL counts milliseconds, and leaves out a window's first.
-		answer.Now = at.now.Std().Truncate(time.Millisecond).Add(time.Millisecond)
-		if !q.isOffsetGiven {
-			answer.Now = answer.Now.Add(-q.offset)
-		}
+	asked := at.now.Std().Add(-q.offset)
+	answer, err := e.cfg.PromQL(ctx, tenant, q.text, asked, how)
+	if err == nil && !q.isOffsetGiven && answer.Windows[q.dataset].ReachesExpired() {
+		// The default offset gives way, or a window as long as the retention would lack events just after each expiry.
+		w := answer.Windows[q.dataset]
+		answer.Release()
+		asked = asked.Add(min(q.offset, w.ExpiredBefore.Sub(w.Start)+time.Millisecond))
+		answer, err = e.cfg.PromQL(ctx, tenant, q.text, asked, how)
 	}
-	return answer, err
+	if err != nil {
+		return nil, err
+	}
+	// The rule's window counts from now, with an offset that it gives. PromQL counts milliseconds, and leaves out a window's first.
+	if q.isOffsetGiven {
+		asked = at.now.Std()
+	}
+	answer.Now = asked.Truncate(time.Millisecond).Add(time.Millisecond)
+	return answer, nil
 }
 
 // SeriesRow returns the row for a series: its value as text, and then each label's name and value.

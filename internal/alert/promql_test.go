@@ -91,6 +91,19 @@ func TestARuleInPromQLAllowsForLateSamplesUnlessItSaysOtherwise(t *testing.T) {
 	}
 }
 
+func TestTheDefaultOffsetTakesNoWindowPastAnExpiry(t *testing.T) {
+	const day = 24 * time.Hour
+	now := time.Now()
+	e := &Evaluator{cfg: Config{PromQL: func(_ context.Context, _ query.Tenant, _ string, at time.Time, _ query.SampleRequest) (*query.Answer, error) {
+		start := at.Truncate(time.Millisecond).Add(time.Millisecond - day)
+		return &query.Answer{Windows: map[string]query.Window{"m": {Start: start, Retention: day, ExpiredBefore: now.Add(-day - 5*time.Second)}}}, nil
+	}}}
+	answer, err := e.querySeries(t.Context(), query.Tenant{}, promQuery{dataset: "m", offset: DefaultQueryOffset}, round{now: logtypes.TimeOf(now)}, 0)
+	if err != nil || answer.Windows["m"].ReachesExpired() || checkWindows(answer) != nil || now.Sub(answer.Now).Round(time.Second) != 5*time.Second {
+		t.Errorf("got %+v, %v", answer, err)
+	}
+}
+
 func TestPromQLStaysWithinATokensDatasets(t *testing.T) {
 	onMetrics, _ := Definition{PromQL: "x"}.normalized("r")
 	onOther, _ := Definition{PromQL: "x", Dataset: "other"}.normalized("r")

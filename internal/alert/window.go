@@ -43,7 +43,7 @@ func expiryRefusal(warnings []string) error {
 // and events at its start expired between its now() and its scan.
 func justExpired(answer *query.Answer) error {
 	for _, w := range answer.Windows {
-		if w.ReachesExpired() && windowLength(w, answer) <= w.Retention && w.ExpiredBefore.Sub(w.Start) < minUnknownAfter+DefaultQueryOffset {
+		if w.ReachesExpired() && windowLength(w, answer) <= w.Retention && w.ExpiredBefore.Sub(w.Start) < minUnknownAfter {
 			return expiryRefusal(answer.Warnings)
 		}
 	}

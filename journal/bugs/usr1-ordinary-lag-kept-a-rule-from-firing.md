@@ -10,4 +10,4 @@
 
 **Cause.** The rule was evaluated at now, while remote write still held a target's second sample.
 
-**Fix.** `query_offset` is 15 s unless a rule gives one. A definition stays as it was written, so stored rules get the default too, and an explicit `0s` is now kept. fe104f07 stored `0s` as nothing, so such a rule must be put again. The default does not count against the retention, or a rule over exactly the retention would have become 400.
+**Fix.** `query_offset` is 15 s unless a rule gives one. A definition stays as it was written, so stored rules get the default too, and an explicit `0s` is now kept. fe104f07 stored `0s` as nothing, so such a rule must be put again. The default does not count against the retention, and shrinks for as long as it would take a window past an expiry. Without that, `TestRulesInPromQL` failed in 20 of 21 runs on busy cores, for a rule over exactly the retention.
