@@ -353,6 +353,9 @@ func (n *Node) look(ctx context.Context, v worker.View) {
 		}
 		n.lookForStragglers(ctx, v.Shard, d, now, unwitnessed, expiryDue)
 		n.lookAtTombstones(ctx, v, d, now, due)
+		if turn == 0 {
+			n.joinTombstones(ctx, v, d)
+		}
 		n.lookAtLeftover(ctx, v.Shard, d, now)
 		if d.Exists {
 			n.lookAtHome(ctx, v, d, now, turn, due)

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/version"
+	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/worker"
 	"github.com/lanternwatch/shardlog/internal/writer"
@@ -17,6 +19,8 @@ const (
 	maxStripped = 256
 	// strippedRowBytes is about the memory that a row takes meanwhile. Building a block of marks takes buildBytes more.
 	strippedRowBytes, buildBytes = 64, 128 * writer.TombstoneMarks
+	// Tombstones of under smallMarks are joined once leastJoined are of the same one of the partsOfWindow.
+	smallMarks, leastJoined, partsOfWindow = 1 << 10, 6, 60
 )
 
 // wholeTombstones counts those of a shard, and returns when the first was deleted.
@@ -62,10 +66,41 @@ func (n *Node) strip(ctx context.Context, s logtypes.Shard, id shard.DatasetID, 
 	}
 	defer n.images.Release(weight)
 	last, err := n.client.StripTombstones(ctx, id, s, group)
-	if err == nil {
+	if err == nil && group[0].IsWhole() {
 		n.stripped.Add(float64(len(group)))
 	}
 	return errors.Join(err, n.worker.Reader.Await(ctx, s, last))
+}
+
+// joinTombstones has a dataset's small tombstones made into one. Each merge that drops a deleted row leaves one, so a tenant
+// that deletes all the time would otherwise keep a blob for each merge of a key window.
+func (n *Node) joinTombstones(ctx context.Context, v worker.View, d worker.Dataset) {
+	if group := joinable(d.Tombstones(), v.KeyWindow); group != nil && n.client.ClusterVersion() >= version.V5 {
+		n.start(ctx, chore{"strip", v.Shard, d.ID}, func(ctx context.Context) error {
+			return n.strip(log.Unhurried(ctx), v.Shard, d.ID, group, int64(len(group))*smallMarks)
+		})
+	}
+}
+
+// joinable returns some tombstones that are worth joining, or nil. They then end with the last, so they are of one part of a key window.
+func joinable(all []*shard.Tombstone, window time.Duration) []*shard.Tombstone {
+	if len(all) < leastJoined {
+		return nil
+	}
+	byPart, width := map[logtypes.Time][]*shard.Tombstone{}, logtypes.Time(max(window/partsOfWindow, 1))
+	var group []*shard.Tombstone
+	for _, t := range all {
+		if part := t.Deleted / width; !t.IsWhole() && !t.Blob.IsUnstored() && t.Rows < smallMarks {
+			byPart[part] = append(byPart[part], t)
+			if len(byPart[part]) > len(group) {
+				group = byPart[part]
+			}
+		}
+	}
+	if len(group) < leastJoined {
+		return nil
+	}
+	return group[:min(len(group), writer.TombstoneMarks/smallMarks)]
 }
 
 // lookAtTombstones has a dataset's tombstones and removals ended, once the first has had a key window by the stamps,

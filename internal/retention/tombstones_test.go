@@ -3,6 +3,7 @@ package retention
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"testing"
 	"time"
 
@@ -32,14 +33,14 @@ func (s *oneShard) deleteIDs(rows int) string {
 		b.EndRow(int64(1000 + row))
 		b.AddMark(row, block.Mark{0xff, byte(row), byte(row >> 8), byte(row >> 16)})
 	}
-	data := must(b.Encode(block.Fast))
+	data, key := must(b.Encode(block.Fast)), shard.KeyOf(fmt.Sprint(rows))
 	upload := shard.Upload{
 		Blob: must(s.writer.NewBlock(s.Context(), s.id, 0, 0)), Rows: uint32(rows), Bytes: uint32(len(data)),
 		HeaderBytes: uint32(must(block.HeaderBytes(data))), MinTime: 1000, MaxTime: 1_000_000,
 	}
 	must(0, s.store.Put(s.Context(), upload.Blob.Name(0), data))
-	must(s.writer.Append(s.Context(), 0, &shard.Data{Dataset: s.id, Batches: []shard.Batch{{}}, Block: upload, KeyWindow: time.Hour, HasIDs: true}))
-	must(s.writer.Append(s.Context(), 0, &shard.Delete{Dataset: s.id, Where: "true", Covers: shard.Always, Meaning: shard.Meaning{Dialect: 1}}))
+	must(s.writer.Append(s.Context(), 0, &shard.Data{Dataset: s.id, Batches: []shard.Batch{{Key: key}}, Block: upload, KeyWindow: time.Hour, HasIDs: true}))
+	must(s.writer.Append(s.Context(), 0, &shard.Delete{Dataset: s.id, Key: key, Where: "true", Covers: shard.Always, Meaning: shard.Meaning{Dialect: 1}}))
 	return upload.Blob.Name(0)
 }
 
@@ -171,4 +172,33 @@ func TestTheConditionOfADeleteOfSamplesGoesWithItsErasureOrItsKeyWindow(t *testi
 			}
 		})
 	}
+}
+
+func TestSmallTombstonesAreJoinedAndKeepEveryMark(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		const deletes = 100
+		s := newOneShard(t, nil)
+		defer s.startWorker()()
+		for rows := range deletes { // Each block has the marks of those before, and one more.
+			s.deleteIDs(rows + 1)
+			time.Sleep(time.Second)
+		}
+		time.Sleep(10 * time.Minute)
+		marks, kept := map[block.Mark]bool{}, s.tombstones()
+		for _, tombstone := range kept {
+			b := must(block.Open(must(s.store.Get(t.Context(), tombstone.Blob.Name(0), 0, blob.ToEnd))))
+			must(0, b.EachMark(b.All(), b.Get, func(_ int, m block.Mark) { marks[m] = true }))
+		}
+		if len(marks) != deletes || len(kept) >= 3*leastJoined || len(s.store.Names()) >= deletes/2 {
+			t.Errorf("%d tombstones have %d marks, and the store has %d blobs", len(kept), len(marks), len(s.store.Names()))
+		}
+		time.Sleep(45 * time.Minute)
+		if left := s.tombstones(); len(left) != len(kept) {
+			t.Errorf("within the key window, %d of %d tombstones are left", len(left), len(kept))
+		}
+		time.Sleep(15 * time.Minute)
+		if left := s.tombstones(); len(left) > 0 {
+			t.Errorf("%d tombstones outlast the key window", len(left))
+		}
+	})
 }

@@ -99,6 +99,7 @@ package shard
 //   - 55, in Compaction; Delete; dataset, from version 5: The history of the last output; the times at which a repeat
 //     matches nothing; the events that senders have repeated since a rollback. Those, NoteRepeated (105) and
 //     ForgetRepeated (106) are laid out in `rollback_repeated.go`.
+//   - 56, in StripTombstones, from version 5: Nothing, and its inputs are stripped already.
 //   - 60, in Configure, PutRule, PutDashboard, NoteCall: The bits of what the call sets (existence, partitions,
 //     retention, autoscale, erase_within, equal_requests, derived, weight; all for a drop, a rule or a dashboard), and
 //     how far a wait for calls without a key has moved its date.

@@ -53,6 +53,7 @@ const (
 	tagHorizon            codec.Tag = 53
 	tagProtection         codec.Tag = 54
 	tagRepeated           codec.Tag = 55
+	tagJoins              codec.Tag = 56
 	tagSets               codec.Tag = 60
 	tagConfirms           codec.Tag = 61
 	tagByDataset          codec.Tag = 70

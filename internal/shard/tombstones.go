@@ -145,6 +145,8 @@ type StripTombstones struct {
 	Outputs []Upload
 	// Lost says that the marks could not be read, or not be stored. There are then no Outputs.
 	Lost bool
+	// Joins says that the inputs are stripped already, and small. It needs cluster version 5.
+	Joins bool
 	// ListVersion is as in Data.
 	ListVersion logtypes.Position
 }
@@ -154,7 +156,7 @@ func (r *StripTombstones) apply(c *Catalog) Verdict {
 	for _, blob := range r.Inputs {
 		named[blob] = true
 	}
-	isInput := func(t *Tombstone) bool { return t.IsWhole() && named[t.Blob] }
+	isInput := func(t *Tombstone) bool { return t.IsWhole() != r.Joins && named[t.Blob] }
 	inputs := without(d.Tombstones(), func(t *Tombstone) bool { return !isInput(t) })
 	if len(inputs) != len(r.Inputs) {
 		return void(InputGone)
@@ -179,6 +181,7 @@ func (r *StripTombstones) code(c *codec.Codec) {
 	codec.List(c, &r.Outputs, codeUpload)
 	c.Flag(&r.Lost)
 	codec.Number(c, &r.ListVersion)
+	c.Sections(codec.FlagSection(tagJoins, &r.Joins))
 	c.Require(len(r.Inputs) > 0 && !(r.Lost && len(r.Outputs) > 0))
 }
 

@@ -69,3 +69,25 @@ func TestStoredHistoryOfTombstones(t *testing.T) {
 	wantTombstones()
 	fixture.Lines(t, "ended-tombstones.history", h.lines)
 }
+
+func TestStoredHistoryOfJoinedTombstones(t *testing.T) {
+	h, id := newStoredHistory(t), DatasetID{Tenant: 7, Name: "requests"}
+	home := h.layout.Home(id)
+	var stripped []BlobID
+	for n := range byte(2) {
+		at := time.Duration(n) * time.Minute
+		whole, marks := h.upload(1+n, at, at+time.Second), h.upload(3+n, 0, 0)
+		h.add(home, Applied, &Data{Dataset: id, Batches: []Batch{{}}, Block: whole, KeyWindow: window, HasIDs: true})
+		h.add(home, Applied, &Delete{Dataset: id, Where: "true", Covers: Always, Key: Key{1 + n}, KeyWindow: window, Meaning: Meaning{Dialect: 1}})
+		h.add(home, InputGone, &StripTombstones{Dataset: id, Inputs: []BlobID{whole.Blob}, Outputs: []Upload{h.upload(5+n, 0, 0)}, Joins: true})
+		h.add(home, Applied, &StripTombstones{Dataset: id, Inputs: []BlobID{whole.Blob}, Outputs: []Upload{marks}})
+		stripped = append(stripped, marks.Blob)
+	}
+	before, joined := h.machines[home].catalog.lookup(id).Tombstones(), h.upload(7, 0, 0)
+	want := Tombstone{Upload: joined, Times: TimeRange{before[0].Times.First, before[1].Times.Last}, Deleted: before[1].Deleted}
+	h.add(home, Applied, &StripTombstones{Dataset: id, Inputs: stripped, Outputs: []Upload{joined}, Joins: true})
+	if got := h.machines[home].catalog.lookup(id).Tombstones(); len(got) != 1 || *got[0] != want {
+		t.Errorf("the tombstones are %+v, want %+v", got, want)
+	}
+	fixture.Lines(t, "joined-tombstones.history", h.lines)
+}

@@ -71,14 +71,14 @@ func (c *Client) putBlock(ctx context.Context, id shard.DatasetID, s logtypes.Sh
 	return upload, err
 }
 
-// StripTombstones swaps whole tombstones for their marks, and returns the position of its last record. It leaves those
+// StripTombstones swaps whole tombstones for their marks, or else joins stripped ones, and returns the position of its last record. It leaves those
 // that it can't read at present for another call. Marks that are lost, or that a full store refuses, are given up:
 // that only makes lookups fail, whereas a wait would hold up the erasure and the freeing of the store.
-func (c *Client) StripTombstones(ctx context.Context, id shard.DatasetID, s logtypes.Shard, whole []*shard.Tombstone) (last logtypes.Position, err error) {
-	marks, failures := make([][]block.Mark, len(whole)), make([]error, len(whole))
+func (c *Client) StripTombstones(ctx context.Context, id shard.DatasetID, s logtypes.Shard, group []*shard.Tombstone) (last logtypes.Position, err error) {
+	marks, failures := make([][]block.Mark, len(group)), make([]error, len(group))
 	var reads errgroup.Group
 	reads.SetLimit(blocksAtOnce)
-	for i, t := range whole {
+	for i, t := range group {
 		reads.Go(func() error {
 			marks[i], failures[i] = c.readMarks(ctx, storedBlock{Block: &shard.Block{Upload: t.Upload}, shard: s})
 			return nil
@@ -86,9 +86,10 @@ func (c *Client) StripTombstones(ctx context.Context, id shard.DatasetID, s logt
 	}
 	_ = reads.Wait() // failures has the errors
 
-	kept, lost := shard.StripTombstones{Dataset: id, ListVersion: c.ListVersion()}, shard.StripTombstones{Dataset: id, Lost: true}
+	joins := !slices.ContainsFunc(group, (*shard.Tombstone).IsWhole)
+	kept, lost := shard.StripTombstones{Dataset: id, Joins: joins, ListVersion: c.ListVersion()}, shard.StripTombstones{Dataset: id, Joins: joins, Lost: true}
 	var unread error
-	for i, t := range whole {
+	for i, t := range group {
 		switch {
 		case failures[i] == nil:
 			kept.Inputs = append(kept.Inputs, t.Blob)
@@ -99,7 +100,7 @@ func (c *Client) StripTombstones(ctx context.Context, id shard.DatasetID, s logt
 		}
 	}
 	kept.Outputs, err = c.PutTombstones(ctx, id, s, slices.Concat(marks...))
-	if errors.Is(err, blob.ErrFull) {
+	if errors.Is(err, blob.ErrFull) && !joins {
 		kept.Inputs, lost.Inputs = nil, append(lost.Inputs, kept.Inputs...)
 	} else if err != nil {
 		return 0, err
