@@ -49,6 +49,7 @@ These are one story, oldest first.
 | [Partial answers without the home shard](partial-answers-without-the-home-shard.md) | A survey of all other shards stands in for the home's reply. | Stands. |
 | [Polls of rules](rule-polls.md) | Only seven nodes read a shard's rules, and willingness rests on finished work. | Stands. |
 | [Targets that may not know](targets-that-may-not-know.md) | Mark what holds as untold, and resolve a silent node's notices blindly. | Stands. |
+| [What a rule has covered](rule-coverage.md) | A rule knows which times it has evaluated, and when the cluster took no writes. | Stands. |
 | [Named targets and `apply`](as-code.md) | One record retargets all of a name's rules. Settings change in two steps, around the rules that need them. | **Removed** by e13f7e70. The code is in 36845d6e. |
 | [Templates in rules](alert-templates.md) | Use Prometheus's package, behind a rewrite and a budget. | Stands. |
 
@@ -227,6 +228,7 @@ These are one story, oldest first.
 | [The check of witnesses, table views and shared scans](runs/check-of-witnesses-table-views-and-shared-scans.md) | An independent reading of those, and a record of clients under faults and partitions |
 | [The check at the end of the round](runs/check-at-the-end-of-the-round.md) | An independent record of clients under power cuts, damage and upgrades, with the scenarios, 300 processes and the scripts of earlier bugs |
 | [Outside tests of the fixes after fe104f07](runs/outside-tests-after-fe104f07.md) | Three models' finds in the core, the clients and the operator's tools |
+| [A review of loosened and changed tests](runs/review-of-loosened-tests.md) | A model's verdicts on ADM144 to ADM155 and on the tests that changed since fe104f07, and the planted bugs of ADM157 and ADM158 |
 | [The check of rare paths](runs/check-of-rare-paths.md) | Six default paths under the fault checker, each with a planted bug |
 | [Reference runs after table views](runs/reference-after-table-views.md) | Old and new builds in turn. `steady` is dearer than c1638c7, and half of `fleet` swings |
 | [Reference runs after the cheaper cold start](runs/reference-after-cold-start.md) | `steady` costs about what c1638c7 does. The new build's runs of `whale` were cut off |

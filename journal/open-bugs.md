@@ -7,7 +7,6 @@ So [the README](../README.md#known-issues) now has the one list, and that page i
 ## Limits that became bugs again
 
 A case is a limit only if no fix is possible. These have a fix in sight that was not built, so they left [the limits](../docs/limits.md), whatever the status on their pages says: KN14, KN15's notice, KN23, KN26, KN32's fourth case, KN34, KN36, KN39, KN46, KN55, KN65, SK2, TD1, FS1's token, FS2 and ADM103.
-PUB9 is argued to be a limit, and stays a bug until someone else has checked that.
 
 ## Limits with an unanswered objection
 
@@ -30,17 +29,16 @@ These stay in the limits for now, since each suggested fix seems to drop new eve
 
 ## Tests that are looser, or missed a bug
 
+[A review](runs/review-of-loosened-tests.md) settled ADM144 to ADM149, ADM151 to ADM155 and ADM157. These remain.
+
 | Id | What |
 | --- | --- |
 | ADM142 | The expected failures of KN8, SHP2, NT1, PRB3, ZAP4 and KN35 were removed or rewritten |
 | ADM143 | Rows of the promises were weakened. [The list](../docs/promise-list.md#rows-that-were-weakened) now says so |
-| ADM144 | The checker trusted a restored cluster's `now()`. It has bounded that again since |
-| ADM145, ADM146 | One test accepts a tail that missed events, and another no longer changes a limit (0cb3866a) |
-| ADM147, ADM148, ADM149 | One test no longer sees whether a repair wakes a query, tokens may end 40 s late after a rewind, and the judge excuses an end without a notice after a long cut |
-| ADM150 | The lane `hosts` got twice the cores, and has not run all faults at full load |
-| ADM151, ADM152, ADM153 | Bounds were raised: on a timer's wait, on a thin stream's unsummarized rows, and on holds in ingest |
-| ADM154, ADM155, ADM156 | Tests date samples 10 s back, and use twice a limit in place of one more. Three that failed by chance were changed, and look as strict |
-| ADM157 to ADM160 | Planted bugs were missed, or not shown to be caught: a leak by a reused id, stale reads, a missing shard in PromQL, and three in views |
+| ADM150 | No run of the checker on hosts has had all faults at full load |
+| ADM156 | Three tests that failed by chance were changed. They look as strict |
+| ADM158 | Only the simulator catches a deposed sequencer's stale reads. No check of real processes catches them in CI |
+| ADM159, ADM160 | The checker missed a planted missing shard in PromQL, and three planted bugs in views were not shown to be caught |
 | ADM161 | The search for erased values can't see into summaries' tables, and the checker has no loss that needs a salvage |
 | ADM162 | Outside checks of summaries, marks and samples have reached few faults of disks and clocks, and not S3 |
 
@@ -52,8 +50,8 @@ A bug that an outside script showed has a copy of that script in `test/known/tes
 
 **These open bugs have no expected failure.** Where an id's main case is fixed, it is the rest that has none.
 
-- BCK1, BND12, CI15, CON3, COR2, DIA1, DUR2, FS1, HIS2, KN15, KN27, KN35, KN39, KN55, KN64, KN65, KN66, KN69, KN71, KN73, LIM4, LIM5, NP5, NZ2, OPN2, OUT3, PUB3, PUB6, PUB9, RE1, RES2, RES4, RES9, RG6, ROW1, RSV1, SJ2, STO1, TEA20, USR2, WEB1, WEB2, WEB3, WEB4, WEB5, WEB6, WEB7, WEB8, WEB9, WRI1, WRI2, WRI6.
+- BCK1, BND12, CI15, CON3, COR2, DIA1, DUR2, FS1, HIS2, KN15, KN27, KN35, KN39, KN55, KN64, KN65, KN66, KN69, KN71, KN73, LIM4, LIM5, NP5, NZ2, OPN2, OUT3, PUB3, PUB6, RE1, RES2, RES4, RES9, RG6, ROW1, RSV1, SJ2, STO1, TEA20, USR2, USR5, WEB1, WEB2, WEB3, WEB4, WEB5, WEB6, WEB7, WEB8, WEB9, WRI1, WRI2, WRI6.
 - ADM102, ADM103, ADM105, ADM106, ADM107, ADM108, ADM109, ADM110, ADM111, ADM112, ADM113, ADM114, ADM115, ADM118, ADM119, ADM120, ADM121, ADM122, ADM123, ADM124, ADM125, ADM126, ADM127, ADM128, ADM129, ADM130, ADM131, ADM132, ADM133, ADM134, ADM135, ADM136, ADM137.
 - The line on query nodes with busy cores, which has no id.
 
-The scripts of FLO3 and S13 failed at fe104f07. Each held in one run at f3a77262, where S13's was just at its bar of 25 MiB. No fix names FLO3, so it stays listed.
+The scripts of FLO3 and S13 failed at fe104f07. Each held in one run at f3a77262, where S13's was just at its bar of 25 MiB, and FLO3's held once more at 67dd5959. No fix names FLO3, so it stays listed.

@@ -6,11 +6,12 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 
 ## Found since fe104f07
 
-The open ones that have no page are in [the known issues](../../README.md#known-issues). These are fixed, and have no page yet: PGR3, PGR4, PGR8, USR1, USR2, PUB3, HIS4 (1be9b57b); BND2, BND12, EXT6, PUB4, PUB5, PUB6, PUB7, PUB8, USR3, RES7 (e59a1923); PGR5, PGR6, RES6 (292455a0); ADM139 (a145a287). RES5 can no longer happen, since this build never runs below cluster version 4. The ids CLI1 to CLI5 and COR1 to COR5 were used before too. The README means those of this section.
+The open ones that have no page are in [the known issues](../../README.md#known-issues). These are fixed, and have no page yet: ADM139 (a145a287). RES5 can no longer happen, since this build never runs below cluster version 4. The ids CLI1 to CLI5 and COR1 to COR5 were used before too. The README means those of this section.
 
 | Id | Bug | Kind | Status |
 | --- | --- | --- | --- |
 | [CLI1](cli1-points-at-one-instant.md) | OTLP points at just the same instant still merged in silence | loss, in no release | fixed |
+| [COR3](cor3-damage-in-neighbouring-chunks-of-a-stripe.md) | A stripe with damage in neighbouring chunks was never read | lost data | fixed |
 | [COR5](cor5-a-leapt-clock-barred-new-samples.md) | A delete under a leapt clock barred new samples | lost samples, whose sender was told | fixed |
 | [EXT4](ext4-remote-write-of-the-other-version.md) | Remote write of the other version got 204 | loss | fixed |
 | [EXT7](ext7-streams-in-one-series.md) | Distinct OTLP streams of one request became one sample | loss | fixed |
@@ -28,25 +29,34 @@ The open ones that have no page are in [the known issues](../../README.md#known-
 | [WRI7](wri7-an-outage-ended-tombstones.md) | Replaced documents came back after an outage of some shards | deleted data returns | fixed |
 | [WRI9](wri9-an-expiry-ended-a-deletes-protection.md) | An expiry ended a delete's protection | deleted data returns | fixed, and for a block that expires whole from cluster version 5 |
 | [WRI10](wri10-a-held-resend-outlived-its-tombstone.md) | A held resend outlived its tombstone | deleted data returns | fixed |
-| [CI](ci-door-test-waited-for-a-request-that-passed.md) | A test of the door waited for ever for a request that had passed it | wrong test | fixed |
 | [CLI2](cli2-a-date-with-an-offset-missed-a-field-of-dates.md) | JDBC's setDate missed a field of dates | wrong answer | fixed |
 | [CLI5](cli5-a-time-of-day-was-read-as-an-interval.md) | Text beside a time of day was read as an interval | wrong answer | fixed |
+| [COR1, RES6](cor1-res6-alerts-waited-for-a-wrong-time.md) | Alerts waited for a time that a wrong clock had given | wrong answer | fixed |
 | [EXT2](ext2-reused-steps-change-an-answer.md) | Reused steps changed a range query's answer | wrong answer | fixed |
 | [EXT9](ext9-absent-value-saved-as-zero.md) | An OTLP point without a value was saved as 0 | wrong answer | fixed |
 | [FLT1](flt1-the-go-client-sent-large-floats-as-integers.md) | The Go client sent large floats as integers | wrong answer | fixed |
 | [OPE1](ope1-a-skipped-version-was-not-recorded.md) | After a full stop that skipped a release, the active version was recorded nowhere | wrong answer, in no release | fixed |
 | [PGR1, PGR2](pgr1-pgr2-a-time-had-two-values.md) | On the PostgreSQL port a time had two values | wrong answer | fixed |
+| [PGR4](pgr4-a-short-outage-left-events-between-windows.md) | A short outage left events between two windows | wrong answer | fixed |
 | [PGR7](pgr7-a-union-ordered-mixed-text-by-contents.md) | A UNION ordered mixed text by its contents | wrong answer | fixed |
+| [PGR8](pgr8-a-window-as-long-as-every-missed-events.md) | A window as long as `every` missed late events | wrong answer | fixed |
 | [PUB1](pub1-spelling-decided-a-repeat.md) | A document with an `_id` counted twice if it was spelt another way | wrong answer | fixed |
-| [PUB9](pub9-pair-of-prometheus-servers.md) | Two Prometheus servers that write one series give a wrong rate | wrong answer | argued to be a limit, and not yet checked by another |
+| [PUB3](pub3-a-new-namesake-resolved-a-firing-alert.md) | A new rule above its namesake resolved that one's alert | wrong answer | fixed |
+| [PUB4, PUB5](pub4-pub5-rules-read-what-no-cluster-has.md) | Rules read `$externalLabels` and `ALERTS`, which were always empty | wrong answer | fixed |
+| [PUB6](pub6-an-annotation-quoted-the-rules-label.md) | An annotation quoted the rule's label in place of the series' | wrong answer | fixed |
+| [PUB7, PUB8, EXT6](pub7-pub8-templates-differed-from-prometheus.md) | Templates were refused or rewritten where Prometheus runs them | wrong answer | fixed |
+| [PUB9](pub9-pair-of-prometheus-servers.md) | Two Prometheus servers that write one series give a wrong rate | wrong answer | a limit (model-reviewed) |
 | [RES1](res1-a-surviving-batch-was-told-to-come-again.md) | After a rollback, a batch that survived got 409, and the manual's next step counted it twice | wrong answer | fixed |
 | [RES8](res8-a-loss-undid-finalize.md) | An accepted loss could undo `finalize`, and documents with ids then counted twice | wrong answer | fixed |
 | [RES11](res11-spared-events-were-called-deleted.md) | Events that a repeat had spared were reported as deleted | wrong answer | fixed |
+| [USR1](usr1-ordinary-lag-kept-a-rule-from-firing.md) | Ordinary lag kept a rule in PromQL from firing | wrong answer | fixed |
+| [USR2](usr2-the-clusters-own-outage-resolved-alerts.md) | The cluster's own outage resolved alerts | wrong answer | fixed |
 | [USR7](usr7-metadata-counted-as-bad.md) | Prometheus's metadata counted as bad batches | wrong answer | fixed |
 | [WRI1](wri1-a-raised-limit-doubled-a-request.md) | A request without ids counted twice once a limit was raised | wrong answer | fixed |
 | [WRI3](wri3-a-stand-in-counted-twice.md) | A syslog line with an id counted twice if it left a stand-in | wrong answer | fixed |
 | [WRI8](wri8-a-starting-gatherer-saved-repeats.md) | An ingest node that had just started saved stored and deleted events again | wrong answer | fixed |
 | [BND1](bnd1-symbol-copied-before-reserved.md) | A remote write of 2 MiB took 2 GiB | crash | fixed |
+| [BND2, BND12](bnd2-bnd12-templates-outgrew-their-budget.md) | A short template took all memory, or a core for hours | crash | fixed |
 | [BND4](bnd4-promql-patterns-unbounded.md) | PromQL's patterns took gigabytes | crash | fixed |
 | [BND5](bnd5-made-series-not-charged.md) | `count_values` took a query node past its memory | crash | fixed |
 | [BND6](bnd6-listing-decodes-before-charging.md) | Listing a long label's values passed the memory | crash | fixed |
@@ -55,20 +65,30 @@ The open ones that have no page are in [the known issues](../../README.md#known-
 | [BND10](bnd10-raw-samples-not-charged.md) | Raw samples of several queries passed the node's memory | crash | fixed |
 | [BND3](bnd3-promql-past-its-timeout.md) | PromQL outlived its timeout, and stopped other tenants | outage | fixed |
 | [BND9](bnd9-symbols-read-at-each-use.md) | One tenant's remote writes stopped all others' | outage | fixed |
-| [DUR1](dur1-a-restart-beside-a-hung-disk.md) | A restart beside a hung disk stopped the logs until the hang ended | outage | fixed |
-| [HIS3](his3-an-impaired-gatherer-kept-batches.md) | One host's blocked port held senders on the healthy hosts for up to 20 s | outage | fixed |
-| [LIM1](lim1-slow-log-nodes-were-hung-up-on.md) | Clients hung up on slow log nodes, and asked everything again | outage | fixed |
-| [LIM2](lim2-dead-queries-kept-a-cluster-down.md) | Dead queries kept a cluster down after a shortage | outage | partly fixed |
+| [DUR1](dur1-a-restart-beside-a-hung-disk.md) | A restart beside a hung disk stopped the logs until the hang ended | hang | fixed |
+| [HIS3](his3-an-impaired-gatherer-kept-batches.md) | One host's blocked port held senders on the healthy hosts for up to 20 s | hang | fixed |
+| [LIM1](lim1-slow-log-nodes-were-hung-up-on.md) | Clients hung up on slow log nodes, and asked everything again | hang | fixed |
+| [LIM2](lim2-dead-queries-kept-a-cluster-down.md) | Dead queries kept a cluster down after a shortage | hang | partly fixed |
 | [OPE4](ope4-a-refused-build-marked-its-folders.md) | A host that was tried on a build too new for its cluster could not go back | outage, in no release | fixed |
 | [RES9 and OPE7](res9-a-lost-tombstone-failed-every-backup.md) | A lost tombstone failed every backup | outage | fixed for backups |
-| [RES10](res10-a-dead-host-of-three.md) | A dead host of three could not be replaced by a new one | outage | fixed |
+| [RES10](res10-a-dead-host-of-three.md) | A dead host of three could not be replaced by a new one | hang | fixed |
+| [USR6](usr6-deleted-events-shut-samples-out.md) | Deleted events still shut samples out | outage | fixed |
 | [WRI4](wri4-a-request-in-parts-got-503-for-ever.md) | A `_bulk` that was saved in parts got 503 at every try after the key window | outage | fixed |
 | [BND11](bnd11-label-over-16-mib.md) | A label of 16 MiB made PromQL say 500 | other broken promise | fixed |
+| [BND13](bnd13-delete-by-an-absent-label.md) | A delete by an absent label was refused as a delete by value | other broken promise | fixed |
+| [CI](ci-door-test-waited-for-a-request-that-passed.md) | A test of the door waited for ever for a request that had passed it | test | fixed |
 | [DES1, DES2](des1-des2-a-deletes-steps-had-their-own-timeouts.md) | A delete's steps had timeouts of their own | refusal of ordinary use | fixed |
-| [DUR2](dur2-a-query-node-cut-from-the-blob-store.md) | A query node that could read no history stayed ready | other broken promise | fixed |
+| [DUR2](dur2-a-query-node-cut-from-the-blob-store.md) | A query node that could read no history stayed ready | broken promise | fixed |
 | [EXT10](ext10-remote-write-in-seconds.md) | Remote write in seconds landed in 1970 | other broken promise | fixed, but for the time 0 |
 | [HIS1](his1-promql-timeout-without-retry-after.md) | A PromQL timeout was 503 without `Retry-After` | other broken promise | fixed |
+| [HIS4](his4-a-power-cut-lost-the-rules-coverage.md) | After a power cut, rules never said that they had been blind | broken promise | fixed |
+| [PGR3](pgr3-a-reserve-took-over-without-unknown.md) | A reserve took a rule over without `unknown` | broken promise | fixed |
+| [PGR5, PGR6](pgr5-pgr6-a-new-target-heard-what-was-withheld.md) | A new target got repeats and ends of what it was never told | broken promise | fixed |
+| [RES7](res7-finalize-stopped-a-rule-with-braces.md) | `finalize` stopped a rule that had braces in a label | broken promise | fixed |
+| [TMB1](tmb1-a-tombstone-for-every-merge.md) | Every merge that dropped a deleted row kept a blob for an hour | growth without need, which stalled repairs | fixed, and in no release |
+| [USR3](usr3-alert-test-stopped-at-a-past-error.md) | `alert test` stopped at one past error | broken promise | fixed |
 | [USR4](usr4-client-drops-promql-errors.md) | The Go client dropped the code of PromQL's errors | other broken promise | fixed |
+| [USR5](usr5-export-of-samples-does-not-come-back.md) | An export of samples came back as plain events | other broken promise | fixed, for exports of this release |
 | [WRI5](wri5-a-stored-batch-was-refused-at-a-quota.md) | After the key window, the repeat of a stored batch was 422 at a quota | broken promise | fixed |
 
 ## Found since c1638c7
