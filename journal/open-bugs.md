@@ -6,7 +6,7 @@ So [the README](../README.md#known-issues) now has the one list, and that page i
 
 ## Limits that became bugs again
 
-A case is a limit only if no fix is possible. These have a fix in sight that was not built, so they left [the limits](../docs/limits.md), whatever the status on their pages says: KN14, KN15's notice, KN23, KN26, KN32's fourth case, KN34, KN36, KN39, KN46, KN55, KN65, SK2, TD1, FS1's token, FS2 and ADM103.
+A case is a limit only if no fix is possible. These have a fix in sight that was not built, so they left [the limits](../docs/limits.md): KN14, KN15's notice, KN23, KN26, KN32's fourth case, KN34, KN36, KN39, KN46, KN55, KN65, SK2, TD1, FS1's token, FS2 and ADM103.
 
 ## Limits with an unanswered objection
 

@@ -105,7 +105,7 @@ The open ones that have no page are in [the known issues](../../README.md#known-
 | [ROW1](row1-a-table-tested-for-null.md) | `LEFT JOIN b … WHERE b IS NULL` kept every row | wrong answer | fixed |
 | [CUT1](cut1-a-shortened-segment-drops-damaged-copies.md) | A restart drops the damaged copies in a shortened segment | lost data | fixed |
 | [OPN1](opn1-an-open-segment-drops-damaged-copies.md) | A start after a kill drops the damaged copies in an open segment | lost data | fixed |
-| [OPN2](opn2-a-header-that-is-destroyed-before-it-is-listed.md) | A start drops a copy whose header is destroyed before it is listed | lost data | open |
+| [OPN2](opn2-a-header-that-is-destroyed-before-it-is-listed.md) | A start drops a copy whose header is destroyed before it is listed | lost data | fixed, but for damage in several places |
 | [DIA1](dia1-a-repeat-in-a-later-dialect.md) | A repeat by positions was read in a later dialect | lost data | fixed |
 | [DIA2](dia2-members-of-an-event-as-json.md) | `to_jsonb(t)->'u'->>'id'` was NULL, with no warning | wrong answer | fixed |
 | [DIA3](dia3-difference-from-a-time-read-back.md) | `time - $1 > interval '0'` holds for the time that was just read | wrong answer | fixed |
@@ -119,7 +119,7 @@ The open ones that have no page are in [the known issues](../../README.md#known-
 | [INP8](inp8-catalog-for-drivers.md) | The catalog lacked what drivers read | refusal | fixed |
 | [K3](k3-clocks-that-leap.md) | Seconds of a wrong time on most log nodes erased the events, for good | lost data | fixed; the rest is a limit |
 | [KN38](kn38-partial-answers-needed-the-home-shard.md) | A partial answer needed the dataset's home shard | broken promise | fixed |
-| [KN46](kn46-a-starved-node-waits-for-the-control-log.md) | A starved node holds requests back when the control log goes down | broken promise | a limit |
+| [KN46](kn46-a-starved-node-waits-for-the-control-log.md) | A starved node holds requests back when the control log goes down | broken promise | open |
 | [LNG1](lng1-check-of-long-values.md) | A delete over long values was refused by its own check | refusal | fixed |
 | [MRK1](mrk1-slices-and-the-whole-have-other-marks.md) | A large `_bulk` without ids counted twice after the key window, on a node of another size | wrong answer | fixed |
 | [MRK2](mrk2-the-last-slices-were-not-sought.md) | Events that were only in a request's last slices counted twice | wrong answer | fixed |
@@ -170,8 +170,8 @@ The open ones that have no page are in [the known issues](../../README.md#known-
 | [DSK4](dsk4-retries-drained-the-reserve.md) | A program that kept trying to write drained the reserve | hang | fixed |
 | [DSK5](dsk5-a-deposed-sequencer-stayed-low-on-space.md) | A deposed sequencer stayed low on space because of its own entries | hang | fixed |
 | [FNC5](fnc5-new-cluster-refuses-an-early-step.md) | A new cluster refuses a step of its clocks just after its first start | needless refusal | no fix is possible |
-| [FS1](fs1-a-moved-and-edited-file-counted-twice.md) | `send` saved a file again that was both moved and edited | wrong answer | fixed; the rest is a limit |
-| [FS2](fs2-a-row-of-text-taken-for-a-header.md) | a CSV of only text with no header lost its first row in silence | lost data | fixed; the rest is a limit |
+| [FS1](fs1-a-moved-and-edited-file-counted-twice.md) | `send` saved a file again that was both moved and edited | wrong answer | fixed; of the rest, the token's case is open |
+| [FS2](fs2-a-row-of-text-taken-for-a-header.md) | a CSV of only text with no header lost its first row in silence | lost data | fixed; the rest is open |
 | [FXB3](fxb3-a-former-label-was-taken-for-deleted.md) | A rule's former label was taken for deleted | wrong answer | fixed; the rest is a limit |
 | [FXB7](fxb7-a-paused-rule-on-mixed-types-kept-a-label.md) | A paused rule on mixed types kept a deleted label | deleted data returned | fixed, but for the labels that [PRB5](prb5-a-label-that-was-not-sought-passed-for-deleted.md) leaves |
 | [IDS3](ids3-a-receipt-lacks-its-left-out-documents.md) | After a restore or a loss, a resent `_bulk` got 201 and lacked some of its documents | lost data | fixed |
@@ -183,15 +183,15 @@ The open ones that have no page are in [the known issues](../../README.md#known-
 | [KN4](kn4-an-equal-report-was-skipped.md) | A second report with the same events was skipped with exit 0 | lost data | fixed; the rest is a limit |
 | [KN8](kn8-batched-anew.md) | Documents and spans that a shipper batched anew counted twice, despite their ids | wrong answer | fixed, and a limit without ids |
 | [KN13](kn13-a-surge-is-cut-too-far.md) | In an incident, a surge is cut to twice its usual rate | broken promise | open, no time |
-| [KN14](kn14-a-tail-that-is-behind-leaves-events-out.md) | A tail that was 20 s behind left events out | lost data | fixed; the rest is a limit |
-| [KN15](kn15-pagerduty-alerts-stayed-open.md) | PagerDuty alerts stayed open for good | wrong answer | fixed; the rest is a limit |
+| [KN14](kn14-a-tail-that-is-behind-leaves-events-out.md) | A tail that was 20 s behind left events out | lost data | fixed; the rest is open |
+| [KN15](kn15-pagerduty-alerts-stayed-open.md) | PagerDuty alerts stayed open for good | wrong answer | fixed; of the rest, the notice's case is open |
 | [KN16](kn16-most-of-a-blobs-copies.md) | Events were lost with most of a blob's copies | lost data | fixed; the rest is a limit |
 | [KN16](kn16-stale-files-and-joint-rollbacks.md) | Log replicas that go back together, and cluster files that lack a log node | lost data | fixed; the rest is a limit |
 | [KN19](kn19-a-gap-in-a-source.md) | A gap in a source could not be filled | lost data | fixed; the rest is a limit |
 | [KN21](kn21-a-tail-across-a-rollback.md) | A tail left out events after a rollback | wrong answer | fixed; the rest is a limit |
-| [KN23](kn23-a-leaver-keeps-their-session.md) | Someone who leaves a group at the provider keeps their session for up to 12 hours | security | a limit |
+| [KN23](kn23-a-leaver-keeps-their-session.md) | Someone who leaves a group at the provider keeps their session for up to 12 hours | security | open |
 | [KN25](kn25-a-restore-brings-revoked-tokens-back.md) | A restore brought revoked tokens back | security | partly fixed |
-| [KN26](kn26-certificates-cannot-be-revoked.md) | Certificates can't be revoked | security | a limit |
+| [KN26](kn26-certificates-cannot-be-revoked.md) | Certificates can't be revoked | security | open |
 | [KN27](kn27-metrics-need-no-token.md) | `/metrics` needs no token | security | fixed |
 | [KN28](kn28-a-limited-token-saw-the-tenants-query-time.md) | A limited token saw the whole tenant's `query_cpu_seconds`, and titles that name other datasets | security | partly fixed |
 | [KN29](kn29-deleted-values-in-names-and-files.md) | Deleted values outlasted `erase_within` in field names, and in a stopped query node's file | security | partly fixed |
@@ -201,8 +201,8 @@ The open ones that have no page are in [the known issues](../../README.md#known-
 | [KN33](kn33-one-more-host-beside-a-lost-zone.md) | Beside a lost zone, one more lost host stops its logs | hang | a limit |
 | [KN34](kn34-writes-are-refused-after-clocks-ran-ahead.md) | Writes are refused after clocks ran ahead and were set right | hang | partly fixed |
 | [KN35](kn35-unknown-keys-are-refused-after-a-rollback.md) | Unknown keys, and so shippers, are refused for a while after some rollbacks | availability | fixed; the rest is a limit |
-| [KN36](kn36-deletes-pile-up.md) | Deletes were refused while a blob node was away | broken promise | fixed; the rest is a limit |
-| [KN39](kn39-a-starting-node-knew-no-targets.md) | A node that started while a log was down told nobody | wrong answer | fixed; the rest is a limit |
+| [KN36](kn36-deletes-pile-up.md) | Deletes were refused while a blob node was away | broken promise | fixed; the rest is open |
+| [KN39](kn39-a-starting-node-knew-no-targets.md) | A node that started while a log was down told nobody | wrong answer | fixed; the rest is open |
 | [KN43](kn43-a-crowd-slows-other-tenants.md) | One tenant's crowd slows the others | broken promise | open, no time |
 | [KN45](kn45-expiry-waited-after-a-lengthening.md) | Expiry waits after retention is lengthened | late expiry | open |
 | [KN47](kn47-concurrent-queries-is-for-each-node.md) | `concurrent_queries` is for each node, and for each lane | broken promise | open |
@@ -210,7 +210,7 @@ The open ones that have no page are in [the known issues](../../README.md#known-
 | [KN49](kn49-usage-of-removed-nodes-and-dropped-datasets.md) | Usage loses a removed node's part, and counts dropped datasets | availability, wrong usage | partly fixed |
 | [KN53, KN74](kn53-kn74-failures-on-crowded-cores.md) | Tests that failed on crowded cores | flaky test | partly fixed |
 | [KN54, KN57, KN62](kn54-kn57-kn62-what-ci-leaves-out.md) | What CI and the checker leave out | gap in the tests | partly fixed |
-| [KN55, KN65](kn65-a-replay-started-again.md) | A takeover's replay started again | broken promise | fixed; the rest is a limit |
+| [KN55, KN65](kn65-a-replay-started-again.md) | A takeover's replay started again | broken promise | fixed; the rest is open |
 | [KN58](kn58-looser-tests.md) | The checker passed a false notice within 40 s of any fault | loose test | partly fixed |
 | [KN63](kn63-slices-passed-for-uncollected.md) | Saved slices passed for uncollected blobs | wrong measurement | fixed in the benchmark |
 | [KN67](kn67-partitions-unread-for-a-minute.md) | In one run against a mock broker, half of the partitions were unread after 60 s | hang | no bug found |
@@ -267,9 +267,9 @@ The open ones that have no page are in [the known issues](../../README.md#known-
 | [ZAP4](zap4-rsyslog-reported-its-own-reports.md) | One refused line made rsyslog report its own reports without end | broken promise | fixed; the rest is a limit |
 | [ZAP5](zap5-a-drop-raced-the-send-of-a-replacements-file.md) | A drop during `send` of a replacement's file made later ones skip it | lost data | fixed |
 | [ZAP6](zap6-a-marked-requests-retry-counted-twice.md) | After a lost reply, rsyslog's retry in the same bytes counted twice | wrong answer | fixed; the rest is a limit |
-| [SK2](sk2-bulk-items-refused-for-a-nodes-memory.md) | A large `_bulk` for several indexes was answered 200, with sound items refused for the node's memory | lost data | fixed; the rest is a limit |
+| [SK2](sk2-bulk-items-refused-for-a-nodes-memory.md) | A large `_bulk` for several indexes was answered 200, with sound items refused for the node's memory | lost data | fixed; the rest is open |
 | [STR2](str2-removed-zone-fills-disks.md) | Removing a lost zone filled the other disks | broken promise | partly fixed |
-| [TD1](td1-small-node-refused-a-saved-bulk.md) | A node that could not hold a `_bulk` said 413 although another had saved it, so its halves counted twice | wrong answer | fixed; the rest is a limit |
+| [TD1](td1-small-node-refused-a-saved-bulk.md) | A node that could not hold a `_bulk` said 413 although another had saved it, so its halves counted twice | wrong answer | fixed; the rest is open |
 | [UPG2](upg2-an-interrupted-csv-was-not-resumed.md) | a CSV that d33a325 had begun was not resumed | broken promise | fixed; the rest is a limit |
 | [A read of a coded blob heeded a delete that had been voided
 

@@ -1,6 +1,6 @@
 # FS1: `send` saved a file again that was both moved and edited
 
-- Status: fixed; the rest is a limit ([checked](../runs/review-of-the-first-redesigns.md#limits)): a small excerpt amid new events, or one sent without the query scope, is saved again
+- Status: fixed; the rest is a limit ([checked](../runs/review-of-the-first-redesigns.md#limits)): a small excerpt amid new events, or one sent without the query scope, is saved again. **Since then,** the token's case counts as [an open bug](../open-bugs.md#limits-that-became-bugs-again)
 - Kind: wrong answer
 - Test: `TestSendNeitherSkipsNorDoublesAFileInSilence` and `TestSendRefusesASmallExcerptOfASavedFile` in test/contract, `TestAFilteredLogIsToldFromARotatedOne` in internal/filesource. `TestFilesThatSendCannotTellApart/FS1` is expected to fail
 - Cost: a third source for each file, and one more call. A repetitive log takes another source. A new file that is at most half as long as a saved one takes a query, or up to eight if it is an excerpt. For events without a time that query scans the dataset. Any other file with times takes two queries for one instant each and one more reading, and so a run waits up to 10 s for a query node

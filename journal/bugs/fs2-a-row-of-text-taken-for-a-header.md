@@ -1,6 +1,6 @@
 # FS2: a CSV of only text with no header lost its first row in silence
 
-- Status: fixed; the rest is a limit ([checked](../runs/review-of-the-first-redesigns.md#limits)): a file of just one row of text sends nothing, with a warning
+- Status: fixed; the rest is a limit ([checked](../runs/review-of-the-first-redesigns.md#limits)): a file of just one row of text sends nothing, with a warning. **Since then,** this counts as [an open bug](../open-bugs.md#limits-that-became-bugs-again)
 - Kind: lost data
 - Test: `TestARowOfTextIsNotTakenForAHeaderInSilence` in internal/eventfile. `TestFilesThatSendCannotTellApart/FS2` in test/contract is expected to fail
 - Cost: a CSV of only text, under unusual names, needs `--header`

@@ -1,6 +1,6 @@
 # KN14: A tail that was 20 s behind left events out
 
-- Status: fixed; the rest is a limit ([checked](../runs/review-of-the-first-redesigns.md#limits)): a tail that is over 5 minutes behind leaves events out, and counts them
+- Status: fixed; the rest is a limit ([checked](../runs/review-of-the-first-redesigns.md#limits)): a tail that is over 5 minutes behind leaves events out, and counts them. **Since then,** this counts as [an open bug](../open-bugs.md#limits-that-became-bugs-again)
 - Kind: lost data
 - Found by: the manual admitted it
 - Test: `TestUpkeepWaitsForATailThatHasPaused` in internal/export, `TestATailsPinLastsMinutesUnlessErasureOrAFullStoreWaits` in internal/retention. `TestATailGoesOnFromAnyDistance` in internal/export is expected to fail

@@ -1,6 +1,6 @@
 # KN15: PagerDuty alerts stayed open for good
 
-- Status: fixed; the rest is a limit
+- Status: fixed; the rest is a limit. **Since then,** the notice's case counts as [an open bug](../open-bugs.md#limits-that-became-bugs-again)
 - Kind: wrong answer
 - Found by: the project's manual, and a model's outside test
 - Test: `TestATriggerThatWasHeldUpIsResolved`, `TestASenderThatStopsHalfwayCorrectsItsLastWord` and `TestAFalseAlarmIsEndedAndNotRecorded` in internal/alert, with `TestAFalseAlarmIsEndedAfterItsNodeRestarts` and `TestANoticeIsNotedBeforeItIsSent`. Those in internal/alert/lostnotices_test.go cover a lost node, and so one that has lost its file. `TestAFalseNoticeIsResolvedThoughItsNodeWasApartFirst` there covers one that was apart first

@@ -1,6 +1,6 @@
 # KN23: Someone who leaves a group at the provider keeps their session for up to 12 hours
 
-- Status: a limit ([checked](../runs/review-of-the-first-redesigns.md#limits)): this is a missing feature, and no promise is broken
+- Status: a limit ([checked](../runs/review-of-the-first-redesigns.md#limits)): this is a missing feature, and no promise is broken. **Since then,** this counts as [an open bug](../open-bugs.md#limits-that-became-bugs-again)
 - Kind: security
 - Found by: a model's reading of the manual
 - Test: expected to fail: `TestALeaversSessionEnds` in test/contract

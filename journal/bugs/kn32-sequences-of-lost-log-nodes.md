@@ -1,6 +1,6 @@
 # KN32: Some sequences of lost log nodes stop a log though a majority is up
 
-- Status: open ([checked](../runs/review-of-the-first-redesigns.md#limits)): the third case below has no safe fix, though one was tried. The other three are limits
+- Status: open ([checked](../runs/review-of-the-first-redesigns.md#limits)): the third case below has no safe fix, though one was tried. The other three are limits. **Since then,** the fourth case counts as [an open bug](../open-bugs.md#limits-that-became-bugs-again)
 - Kind: hang
 - Found by: the manual's own list of limits
 - Test: `TestTwoOfThreeResumeAloneAfterAPowerCut`, `TestALogOutlivesTheHolderOfAPledge`, `TestAVoterRestartsWhileADeadOneIsReplaced` and `TestVotersRestartBesideTwoOtherDeadNodes` in internal/log/sim are expected to fail, one for each case

@@ -1,6 +1,6 @@
 # KN36: Deletes were refused while a blob node was away
 
-- Status: fixed for `pending_deletes`. The rest is a limit ([checked by a model](../runs/review-of-the-last-changes.md#limits)): the sender is told the truth
+- Status: fixed for `pending_deletes`. The rest is a limit ([checked by a model](../runs/review-of-the-last-changes.md#limits)): the sender is told the truth. **Since then,** this counts as [an open bug](../open-bugs.md#limits-that-became-bugs-again)
 - Kind: broken promise
 - Found by: a model's reading of the code
 - Test: `TestDeletesThatWaitOnlyForABlobNodeRefuseNoOthers` and `TestADeleteThatIsRefusedForAnAbsentBlobNodeIsToldSo` in internal/retention. Expected to fail: `TestTheTextOfDeletesThatWaitForABlobNodeRefusesNoOthers` in internal/retention

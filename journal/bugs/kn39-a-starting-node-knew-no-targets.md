@@ -1,6 +1,6 @@
 # KN39: A node that started while a log was down told nobody
 
-- Status: fixed, from cluster version 4. The rest is a limit ([checked by a model](../runs/review-of-the-last-changes.md#limits))
+- Status: fixed, from cluster version 4. The rest is a limit ([checked by a model](../runs/review-of-the-last-changes.md#limits)). **Since then,** this counts as [an open bug](../open-bugs.md#limits-that-became-bugs-again)
 - Kind: wrong answer
 - Found by: the project's manual
 - Test: `TestANodeThatStartsWhileTheLogIsDownGivesNotice` and `TestTargetsAreToldThatNoQueryNodeRuns` in test/alerts, and those in internal/alert/watchdog_test.go

@@ -1,6 +1,6 @@
 # KN46: A starved node holds requests back when the control log goes down
 
-- Status: a limit ([checked](../runs/review-of-the-first-redesigns.md#limits)): a starved node can't yet tell the log's outage from a revocation
+- Status: a limit ([checked](../runs/review-of-the-first-redesigns.md#limits)): a starved node can't yet tell the log's outage from a revocation. **Since then,** this counts as [an open bug](../open-bugs.md#limits-that-became-bugs-again)
 - Kind: broken promise
 - Test: `TestAStarvedNodeDelaysNoRequestWhileTheControlLogIsDown` in internal/control is expected to fail
 

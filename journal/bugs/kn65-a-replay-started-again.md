@@ -1,6 +1,6 @@
 # KN55, KN65: A takeover's replay started again
 
-- Status: fixed. The 503 during a long replay is a limit ([checked by a model](../runs/review-of-the-last-changes.md#limits)): the sender is told the truth
+- Status: fixed. The 503 during a long replay is a limit ([checked by a model](../runs/review-of-the-last-changes.md#limits)): the sender is told the truth. **Since then,** this counts as [an open bug](../open-bugs.md#limits-that-became-bugs-again)
 - Kind: broken promise
 - Found by: `TestTakeoverAgainstTrimming` at full size
 - Test: `TestAReaderRenewsItsPinThroughASlowLoadAndASlowPage` in internal/replay, and with `SHARDLOG_FULL=1`, `TestTakeoverReplaysEveryRecordAgainstTrimming` in test/scenario. `TestAQueryDoesNotTimeOutBehindALongReplay` and `TestAQueryWaitsForAReplayThatWillEndInTime` in internal/query

@@ -1,6 +1,6 @@
 # SK2: A large `_bulk` for several indexes was answered 200, with sound items refused for the node's memory
 
-- Status: fixed; the rest is a limit ([checked](../runs/review-of-the-first-redesigns.md#limits)): a request that does not fit its node even when compressed gets 413, with nothing saved
+- Status: fixed; the rest is a limit ([checked](../runs/review-of-the-first-redesigns.md#limits)): a request that does not fit its node even when compressed gets 413, with nothing saved. **Since then,** this counts as [an open bug](../open-bugs.md#limits-that-became-bugs-again)
 - Kind: lost data
 - Found by: a model's review
 - Test: `TestARequestForSeveralIndexesIsTooLargeAsAWhole` and `TestSmallDocumentsAreNotRefusedForErrorsThatTheyLack` in internal/api/elastic. For slices, `TestARequestThatIsTooLargeForItsNodeIsSavedInSlices`, `TestNodesOfAnySizeFollowTheFirstTry` and `TestABadActionInTheLastSliceSavesNothing` there, and `TestASmallNodeSavesALargeBulkRequestOnce` in test/contract. Expected to fail: `TestARequestThatDoesNotFitEvenCompressedIsSaved`

@@ -1,6 +1,6 @@
 # TD1: A node that could not hold a `_bulk` said 413 although another had saved it, so its halves counted twice
 
-- Status: fixed; the rest is a limit ([checked](../runs/review-of-the-first-redesigns.md#limits)): a request that refers back further than its node has room for gets 503
+- Status: fixed; the rest is a limit ([checked](../runs/review-of-the-first-redesigns.md#limits)): a request that refers back further than its node has room for gets 503. **Since then,** this counts as [an open bug](../open-bugs.md#limits-that-became-bugs-again)
 - Kind: wrong answer
 - Found by: a model's review
 - Test: `TestANodeThatCannotHoldARequestLooksForOtherTries`, `TestANodeThatCannotHoldABlockOfSnappyLooksForOtherTries` and `TestANodeThatCannotSkimARequestDoesNotCallItTooLarge` in internal/api/elastic. `TestABlockOfSnappyIsReadThroughAWindow` and `TestTheEdgeOfSnappysWindow` in internal/api/intake. `TestASmallNodeSavesALargeBulkRequestOnce` in test/contract. `TestARequestThatDoesNotUseItsLongWindowIsSaved` in internal/api/elastic. Expected to fail: `TestARequestWhoseWindowDoesNotFitGetsAFinalAnswer` in internal/api/elastic
