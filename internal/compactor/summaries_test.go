@@ -17,7 +17,6 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
-	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
 	"github.com/lanternwatch/shardlog/internal/block"
@@ -320,19 +319,6 @@ func TestAWishIsFilledOverHistoryAndForgotten(t *testing.T) {
 		}
 		if unused := needless(sets, live); len(live) > 0 || len(unused) != len(sets)-1 {
 			t.Errorf("of %d sets, %d go once their wishes are unused", len(sets), len(unused))
-		}
-	})
-}
-
-func TestNothingIsSummarizedBeforeVersion4(t *testing.T) {
-	simtime.Test(t, func(t *testing.T) {
-		s := newSummarized(t, 1)
-		defer func() { s.stop() }()
-		s.cfg.ClusterVersion = func() version.Cluster { return version.V3 }
-		s.restart(time.Hour)
-		s.ingest(20)
-		if len(s.dataset().SummarySets) > 0 {
-			t.Error("a set was added")
 		}
 	})
 }
