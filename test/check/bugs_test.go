@@ -255,7 +255,7 @@ var plantedBugs = []plantedBug{
 	{history.Recovers, "a robbed host never takes its work back", "node/slow.go", "if robbed && own.Stolen >= keptShare {", "if robbed {", robbedHost},
 	{history.Covers, "a shard that takes its turn goes by an earlier round's position", "query/leaf/snapshots.go",
 		"		attempts[i].roundShard = roundShard{round, s}\n", "attempts[i].roundShard = roundShard{round, s}\nif i >= narrowShards {\nattempts[i].round = uint64(time.Now().Unix() / 10)\n}\n", wideQueries},
-	{history.Recovers, "a start drops the copies that it doubts", "blob/volume/load.go", " || chunksOf(rec.name, object).intact() > 0", " || object.Data == nil", damagedCopies},
+	{history.Recovers, "a start drops the copies that it doubts", "blob/volume/scan.go", " || chunksOf(rec.name, object).intact() > 0", " || object.Data == nil", damagedCopies},
 	{history.Restorable, "now() is hours behind in a restored cluster", "node/roles.go", queryClock,
 		"Hurry: n.file.Hurry, Now: func() time.Time { return n.clock.Estimate().Add(-time.Hour * time.Duration(len(n.file.AdminTokenHashes))) }," +
 			"\n}, n.logger, n.metrics)\nif err", kills + " --also=backups"},
