@@ -1,6 +1,6 @@
 # LIM1: Clients hung up on slow log nodes, and asked everything again
 
-- Status: fixed
+- Status: partly fixed: the hang-ups are gone, but the case that showed it has not been seen to hold
 - Kind: hang
 - Found by: a model's outside test
 - Test: `TestASlowNodeIsAskedNothingTwice` and `TestASilentNodeIsLeftOnceThereIsABetterWay` in internal/log/logclient
@@ -28,3 +28,18 @@ After 10 s it hangs up anyway, which bounds what piles up for a node that nothin
 - **Waiting 10 s** cures the loop too, but makes every fail-over from a paused node take that long.
 - **The question alone** does nothing for a client that is cut off from a sequencer which its peers still hear. It would reach the relay after 13 s, and not after 5.
 - **Asking the kernel** whether the ping was acknowledged tells a cut from a slow process at no cost, but not behind a TCP proxy.
+
+## Runs
+
+These are all the runs of the script that showed it, on five cores of a machine that others kept at a load of 120 to 290. Its log nodes used 0.5 to 0.6 cores at ease, and not 0.37, so the shortage was harsher than the script intends. Its bar is 99% of batches and 85% of queries, and **no starved run met it.**
+
+| Load | Build | Batches not refused | Events saved | Queries answered |
+| --- | --- | --- | --- | --- |
+| The script's | Before | 5% | 0% | 3% |
+| The script's | After, beside another run on the same cores | 20% | 1% | 8% |
+| The script's | After | 48%, 56%, 57% | 34%, 45%, 43% | 39%, 46%, 49% |
+| Two thirds of the batches and queries | Before | 6% | 5% | 5% |
+| Two thirds of the batches and queries | After | 36% | 22% | 45% |
+| The script's, with no shortage | After | 100% | 100% | 100% |
+
+In the one run whose logs were read, clients hung up 61 times, where the finder counted 1,195 and 1,902. Waits still grew over the minute. A likely cause is that a log node serves each small frame by itself, and also the calls whose callers have given up. That was not proved.

@@ -21,3 +21,21 @@ What has waited long in a crowd costs next to nothing (`httpserver/crowd.go`). E
 The product's own callers had the same mistake. The proxy now keeps its calls at a node that has answered any since the late probe began. The Go client's budget of a tenth covered only writes that got 429, and now covers every refusal.
 
 The benchmark's `starve` could not give the cores back once the generator had used up its open files. It now starts the process that does so beforehand.
+
+## Runs
+
+These are all the runs of the script that showed it, on five cores of a machine that others kept at a load of 160 to 420. Its bar, from 10 to 25 s after the cores return, is 80% of batches and a median alert of 0.5 s. **No run met it.** With the script's own load the cores were full even at ease, so most runs had 0.7 times that.
+
+| Load | Build | Batches not refused | Median alert |
+| --- | --- | --- | --- |
+| The script's | Before, partly beside another run | 34% | Refused |
+| The script's | With LIM1's fix alone | 18% | Refused |
+| The script's | Dead connections closed | 36% | 27.5 s |
+| The script's | And late queries refused, but no other reads | 20% | 9 s |
+| The script's, with no shortage | The same | 43% | 5.9 s |
+| 0.7 | Before | 30% | 29.5 s |
+| 0.7 | All late reads refused, whether or not senders leave | 66% | 0.16 s |
+| 0.7 | As fixed | 33%, 46% | 11.4 s, 0.19 s |
+| 0.7 | As fixed, and ingest with the priority of queries | 58% | 9.3 s |
+
+In the run with 66%, probes were prompt again 9 s after the cores returned. Before the fix they were still late when the load ended. What is left is that ingest comes last on full cores, and so is slow to catch up. The generator's own core was also full during the storms that were sampled, which makes its probes late whatever the nodes do.
