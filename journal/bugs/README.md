@@ -67,7 +67,7 @@ The open ones that have no page are in [the known issues](../../README.md#known-
 | [BND9](bnd9-symbols-read-at-each-use.md) | One tenant's remote writes stopped all others' | outage | fixed |
 | [DUR1](dur1-a-restart-beside-a-hung-disk.md) | A restart beside a hung disk stopped the logs until the hang ended | hang | fixed |
 | [HIS3](his3-an-impaired-gatherer-kept-batches.md) | One host's blocked port held senders on the healthy hosts for up to 20 s | hang | fixed |
-| [LIM1](lim1-slow-log-nodes-were-hung-up-on.md) | Clients hung up on slow log nodes, and asked everything again | hang | fixed |
+| [LIM1](lim1-slow-log-nodes-were-hung-up-on.md) | Clients hung up on slow log nodes, and asked everything again | hang | partly fixed: the hang-ups are gone, but the case that showed it has not been seen to hold |
 | [LIM2](lim2-dead-queries-kept-a-cluster-down.md) | Dead queries kept a cluster down after a shortage | hang | partly fixed |
 | [OPE4](ope4-a-refused-build-marked-its-folders.md) | A host that was tried on a build too new for its cluster could not go back | outage, in no release | fixed |
 | [RES9 and OPE7](res9-a-lost-tombstone-failed-every-backup.md) | A lost tombstone failed every backup | outage | fixed for backups |
