@@ -6,7 +6,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 
 ## Found since fe104f07
 
-The open ones that have no page are in [the known issues](../../README.md#known-issues). These are fixed, and have no page yet: ADM139 (a145a287). RES5 can no longer happen, since this build never runs below cluster version 4. The ids CLI1 to CLI5 and COR1 to COR5 were used before too. The README means those of this section.
+The open ones that have no page are in [the known issues](../../README.md#known-issues). RES5 can no longer happen, since this build never runs below cluster version 4. The ids CLI1 to CLI5 and COR1 to COR5 were used before too. The README means those of this section.
 
 | Id | Bug | Kind | Status |
 | --- | --- | --- | --- |
@@ -29,6 +29,7 @@ The open ones that have no page are in [the known issues](../../README.md#known-
 | [WRI7](wri7-an-outage-ended-tombstones.md) | Replaced documents came back after an outage of some shards | deleted data returns | fixed |
 | [WRI9](wri9-an-expiry-ended-a-deletes-protection.md) | An expiry ended a delete's protection | deleted data returns | fixed, and for a block that expires whole from cluster version 5 |
 | [WRI10](wri10-a-held-resend-outlived-its-tombstone.md) | A held resend outlived its tombstone | deleted data returns | fixed |
+| [ADM139](adm139-a-short-run-failed-by-luck.md) | The benchmark's short run failed by luck | a test that was wrong | fixed |
 | [CLI2](cli2-a-date-with-an-offset-missed-a-field-of-dates.md) | JDBC's setDate missed a field of dates | wrong answer | fixed |
 | [CLI5](cli5-a-time-of-day-was-read-as-an-interval.md) | Text beside a time of day was read as an interval | wrong answer | fixed |
 | [COR1, RES6](cor1-res6-alerts-waited-for-a-wrong-time.md) | Alerts waited for a time that a wrong clock had given | wrong answer | fixed |
