@@ -6,7 +6,7 @@ This is model-reviewed, by a model that had written none of the code or its test
 
 | Id | Verdict | What was done |
 | --- | --- | --- |
-| ADM144 | Was looser, and 36845d6e mended it | A restored cluster's `now()` must lie within its own call. The planted bug for that was not run here |
+| ADM144 | Was looser, and 36845d6e mended it | A restored cluster's `now()` must lie within its own call. Its planted bug was caught |
 | ADM145 | The old test was wrong | It wanted events that a tail no longer keeps. The excuse needs 12 s to have passed and the exact count of missed events, and the next event must still show no mark |
 | ADM146 | Was looser | `TestHealthyCluster/limit` lowers and raises `alerts_per_rule` under a rule that fires. It does not time the change, since that is the race that the old test lost |
 | ADM147 | Was looser | The case "a repair gets on" is back. It fails if a wait ignores repairs |
@@ -47,5 +47,9 @@ The first guard on pledges had been thought redundant, and is not. The sequencer
 | The log client's test awaits the verdict of silence, and no longer a hang-up | Follows from LIM1's fix, with the same times |
 | The door's tests, slices, damaged fragments, a dataset's size, and OPN1 and NA9 as plain tests | Stricter |
 | The counts of log nodes for many hosts | Follow from the new plan, and are as exact |
+| OPN2's expected failure is a plain test with more cases, and `TestSurvivorsAreMovedOnce` counts the second headers | Stricter, and follows from the format |
+| The checker's feature `windows`, and its two attacks by PromQL | New. No lane of CI names `windows` |
 
-The other changes are names, moved paths of documents and added cases.
+The other changes up to d472840d are names, moved paths of documents and added cases. The pinned hashes in test/layers were not judged. No lane of CI changed.
+
+The new tests that use real time were read for races, and none was found. Most of them also passed 4 to 20 times under that load.
