@@ -5,12 +5,14 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/sql"
 	"github.com/lanternwatch/shardlog/internal/sql/bind"
+	"github.com/lanternwatch/shardlog/internal/sql/functions"
 	"github.com/lanternwatch/shardlog/internal/sql/parse"
 )
 
@@ -268,6 +270,16 @@ func (w *scanWriter) membership(test *pg.Node, values *valueSet, withNull bool) 
 		}
 		return ""
 	}
+	// As a constant, a string would be compared with a time by all of its digits.
+	cutsTimes := w.Options.Has(sql.MicrosecondTimes) && w.typed(test).Type == value.TypeTime
+	shown := func(v value.Value) value.Value {
+		if cutsTimes && v.Kind() == value.KindString {
+			if at := functions.StringAsTime.Eval(v, value.Null, value.Null); !at.IsNull() {
+				return value.String(time.Unix(0, at.Nanos()).UTC().Truncate(time.Microsecond).Format(time.RFC3339Nano))
+			}
+		}
+		return v
+	}
 	slices.SortStableFunc(sorted, func(a, b value.Value) int {
 		return cmp.Or(cmp.Compare(a.Type(), b.Type()), cmp.Compare(cast(a), cast(b)))
 	})
@@ -278,7 +290,7 @@ func (w *scanWriter) membership(test *pg.Node, values *valueSet, withNull bool) 
 		var list []*pg.Node
 		for ; len(sorted) > 0 && sorted[0].Type() == first.Type() && cast(sorted[0]) == cast(first); sorted = sorted[1:] {
 			w.count()
-			list = append(list, w.param(sorted[0]))
+			list = append(list, w.param(shown(sorted[0])))
 		}
 		array := arrayNode(list)
 		if cast(first) != "" {

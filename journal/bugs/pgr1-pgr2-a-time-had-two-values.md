@@ -17,4 +17,6 @@
 | Cut the column as the engine decodes it | `time::text` and a constant with nanoseconds need the whole value, and caches, views and summaries would have needed two forms |
 | Cut in the binder, as the name is resolved | `SELECT time::text … GROUP BY time` would no longer have matched its key, and a dozen places ask whether an expression is the time |
 
+**The first fix cut only in scans (VAL2).** A model's outside test joined `time` with a field that held the same instant as text, and found nothing. A string that became a time above the scans, or a column of `VALUES`, had kept its nanoseconds. Every stage now cuts the times that it reads or makes, and so do the values of a subquery that go into a scan's list. A scalar subquery's text still counts as a constant, and is compared exactly.
+
 **What changes besides.** `max(time) - min(time)`, `extract(epoch FROM time)` and `to_jsonb` go by the times as shown, as PostgreSQL's would. `TestPostgres/typed_arrays_and_intervals` expected the difference of the nanoseconds, and now checks that rounding on constants.

@@ -109,14 +109,13 @@ func (b *builder) OverRows(e *sql.Expr, plan *sql.Plan, over map[*sql.Expr]*sql.
 	case e.Op == sql.OpAggregate:
 		made = sql.Expr{Op: sql.OpSlot, Type: e.Type, Declared: e.Declared, Slot: len(plan.Keys) + len(plan.Aggs), Source: e.Agg, ByBytes: e.ByBytes}
 		plan.Aggs = append(plan.Aggs, e.Agg)
-		if b.options.Has(sql.MicrosecondTimes) && picksExactTime(e.Agg) {
-			made = cutTime(new(made))
-		}
+		made = *b.shownOverRows(new(made), e)
 	default:
 		made.Args = make([]*sql.Expr, len(e.Args))
 		for i, arg := range e.Args {
 			made.Args[i] = b.OverRows(arg, plan, over)
 		}
+		made = *b.shownOverRows(new(made), e)
 	}
 	over[e] = &made
 	return &made

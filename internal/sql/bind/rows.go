@@ -70,7 +70,7 @@ func (b *builder) asColumn(e *sql.Expr, form integerForm) *sql.Expr {
 // Compile translates an expression that has no aggregates.
 func (c *RowCompiler) Compile(node *pg.Node) (e *sql.Expr, err error) {
 	defer Catch(&err)
-	e = c.translate(func() *sql.Expr { return c.t.Usable(c.t.Typed(c.t.Bind(node))) })
+	e = c.translate(func() *sql.Expr { return c.t.Shown(c.t.Usable(c.t.Typed(c.t.Bind(node)))) })
 	c.layout.Place(e)
 	return e, nil
 }
@@ -78,7 +78,7 @@ func (c *RowCompiler) Compile(node *pg.Node) (e *sql.Expr, err error) {
 // CompileCondition is Compile for an expression that should be a boolean.
 func (c *RowCompiler) CompileCondition(node *pg.Node) (e *sql.Expr, err error) {
 	defer Catch(&err)
-	e = c.translate(func() *sql.Expr { return c.t.Only(c.t.Bind(node), tBool, "a condition") })
+	e = c.translate(func() *sql.Expr { return c.t.Shown(c.t.Only(c.t.Bind(node), tBool, "a condition")) })
 	c.layout.Place(e)
 	return e, nil
 }
@@ -105,6 +105,7 @@ func (c *RowCompiler) CompileAggregate(node *pg.Node, slotFor func(*sql.Agg) int
 		made.Slots, made.Args = nil, slices.Clone(e.Args)
 		if e.Op == sql.OpAggregate {
 			made = sql.Expr{Op: sql.OpSlot, Type: e.Type, Declared: e.Declared, Slot: slotFor(e.Agg), Source: e.Agg, ByBytes: e.ByBytes}
+			e.Agg.Arg, e.Agg.Filter = c.t.Shown(e.Agg.Arg), c.t.Shown(e.Agg.Filter)
 			c.layout.Place(e.Agg.Arg)
 			c.layout.Place(e.Agg.Filter)
 			if e.Agg.Warn == 0 {

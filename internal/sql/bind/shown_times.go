@@ -8,10 +8,10 @@ import (
 	"github.com/lanternwatch/shardlog/internal/sql/functions"
 )
 
-// The PostgreSQL port shows times in microseconds. So with sql.MicrosecondTimes a scan cuts each time where it reads it, and whatever
+// The PostgreSQL port shows times in microseconds. So with sql.MicrosecondTimes each time is cut where it is read or made, and whatever
 // compares, sorts or groups times sees only those. A comparison with a constant needs no cut, since it can move the constant instead.
 
-// Shown returns an expression of a scan, which may be nil, with its times cut.
+// Shown returns an expression, which may be nil, with its times cut.
 func (b *builder) Shown(e *sql.Expr) *sql.Expr {
 	if e == nil || !b.options.Has(sql.MicrosecondTimes) {
 		return e
@@ -19,13 +19,13 @@ func (b *builder) Shown(e *sql.Expr) *sql.Expr {
 	shown := b.shown[e]
 	if shown == nil {
 		shown = b.withShownArgs(e)
-		if isSourceOfTimes(e) {
+		if isSourceOfTimes(e) && e != b.nowSlot {
 			shown = b.intern(cutTime(shown))
 		}
 		if b.shown == nil {
 			b.shown = map[*sql.Expr]*sql.Expr{}
 		}
-		b.shown[e] = shown
+		b.shown[e], b.shown[shown] = shown, shown
 	}
 	return shown
 }
@@ -38,6 +38,18 @@ func (b *builder) ShowAggregate(agg *sql.Agg) {
 		agg.Arg = b.Shown(agg.Arg)
 	}
 	agg.Filter = b.Shown(agg.Filter)
+}
+
+// shownOverRows is Shown for one node of a plan's result part, whose keys and other aggregates are cut already.
+func (b *builder) shownOverRows(e, original *sql.Expr) *sql.Expr {
+	switch {
+	case !b.options.Has(sql.MicrosecondTimes):
+	case original.Op == sql.OpAggregate && picksExactTime(original.Agg), len(e.Args) > 0 && isSourceOfTimes(e):
+		return new(cutTime(e))
+	case takesExactTime(e) && e.Args[0].Fn == functions.ToMicrosecond && original.Args[0].Fn != functions.ToMicrosecond:
+		e.Args[0] = e.Args[0].Args[0]
+	}
+	return e
 }
 
 func picksExactTime(agg *sql.Agg) bool {
