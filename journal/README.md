@@ -213,6 +213,7 @@ These are one story, oldest first.
 | [The benchmark](benchmark.md) | Events are a pure function of a seed, so the oracle keeps none. | Stands. |
 | [The checker](checker.md) | Record what clients see under faults, and judge it against the contract. | Stands. |
 | [Tests that fail by chance](tests-that-fail-by-chance.md) | Repeat tests under load, and mend the cause. Never retry a test. | Stands. |
+| [Freshness under the checker](fresh-under-the-checker.md) | Why the checker's long run fails `fresh` on full cores. | Findings. |
 | [Room in CI](room-in-ci.md) | Measure how near each test comes to its deadline, and mend the product behind the nearest. | Stands. |
 | [A newcomer's reading](a-newcomers-reading.md) | Mend the manual where a model that was new to the code got lost. | Stands. |
 | [Half-alive nodes](half-alive-nodes.md) | A health check takes the path of the work, and a node that can't work yields to a peer that can. | Stands. |
