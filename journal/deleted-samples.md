@@ -22,7 +22,7 @@ A delete bars only the range of times that the dataset's shards had. The first f
 
 The screen comes after the upload. Between it and the append there is then only one round trip, in which another delete could void the block again.
 
-A sender's `Idempotency-Key` is new if it was first used after the removal. A UUIDv7 says so itself. The home remembers 4,096 others and never forgets one, since a forgotten key would look new. Past that, only a UUIDv7 is new.
+A sender's `Idempotency-Key` is new if it was first used after the removal. A UUIDv7 says so itself. The home remembers 4,096 others and never forgets one, since a forgotten key would look new. Past that, only a UUIDv7 is new. The home also keeps [bounds on the keys that it has not listed](bugs/onc2-an-old-key-passed-for-new.md).
 
 A condition may name a person, and `erase_within` may be shorter than the key window. So the condition goes after a quarter of that setting. Samples that are dated before the delete then get 503 until the window ends, since saving them might undo it and leaving them out might lose them.
 

@@ -10,6 +10,8 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
+	"github.com/lanternwatch/shardlog/internal/base/version"
+	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/clock/clocktest"
 	"github.com/lanternwatch/shardlog/internal/event/samples"
 	"github.com/lanternwatch/shardlog/internal/idempotency"
@@ -219,4 +221,59 @@ func TestTombstonesDoNotAgeWhileAnotherShardOfTheirDatasetIsSilent(t *testing.T)
 			t.Errorf("the resend got %+v", got)
 		}
 	})
+}
+
+// ONC2. The delete comes before or after the home begins its list of keys.
+func TestAKeyFromBeforeTheUpgradeIsNotNew(t *testing.T) {
+	for _, c := range []struct {
+		partition   uint32
+		writesFirst bool
+	}{{0, false}, {0, true}, {1, true}} {
+		simtime.Test(t, func(t *testing.T) {
+			d, old := spreadDataset{cluster: newCluster(t), id: shard.DatasetID{Tenant: acme.ID, Name: "logs"}}, time.Now().Add(-time.Minute)
+			d.n = d.node(Config{Clock: clocktest.Run(t, 0), ClusterVersion: func() version.Cluster { return version.V4 }})
+			d.must(d.resize(t.Context(), 4))
+			var w block.SeriesBuilder
+			w.Begin()
+			d.must(w.Label([]byte("id"), []byte("a"), nil))
+			w.Add(block.Samples{Times: []int64{old.UnixMilli()}, Values: []float64{1}})
+			data, err := w.Encode(block.Fast)
+			d.must(err)
+			b, err := Describe(data)
+			d.must(err)
+			key := shard.KeyOf(d.keyIn(c.partition))
+			b.Batches = []shard.Batch{{Key: key}}
+			route, err := d.n.datasets.Route(t.Context(), d.id, key)
+			d.must(err)
+			_, err = d.n.datasets.Save(t.Context(), d.id, route, *b)
+			d.must(err)
+
+			d.n, _ = d.servingNode()
+			if c.writesFirst {
+				d.wantSaved(d.n, "", time.Now(), 1, "b")
+			}
+			d.deleteWhere("id = 'a'")
+			time.Sleep(time.Second)
+			d.wantSaved(d.n, "any may have been used", old, 0, "a")
+			d.wantSaved(d.n, uuid7At(time.Now()), old, 1, "a")
+		})
+	}
+}
+
+// ONC3.
+func TestAKeyFromAFastClockIsNewOnlyOnce(t *testing.T) {
+	for _, lead := range []time.Duration{5 * time.Second, 1000 * time.Hour} {
+		simtime.Test(t, func(t *testing.T) {
+			d, old := newSpreadDataset(t), time.Now().Add(-time.Minute)
+			key := uuid7At(time.Now().Add(lead))
+			d.wantSaved(d.n, key, old, 1, "a")
+			d.deleteWhere("id = 'a'")
+			d.wantSaved(d.n, key, old, 0, "a")
+			time.Sleep(10 * time.Second)
+			d.wantSaved(d.n, key, old, 0, "a")
+			for _, key := range []string{"new", uuid7At(time.Now().Add(lead))} {
+				d.wantSaved(d.n, key, old, 1, "a")
+			}
+		})
+	}
 }

@@ -41,6 +41,16 @@ type Removals struct {
 	Recent []RecentRemoval
 	// Keys are those that samples have come under, but for UUIDv7s, which tell their age.
 	Keys []SampleKey
+	// Unlisted stands for those that Keys lacks, and that would look new.
+	Unlisted UnlistedKeys
+}
+
+// UnlistedKeys bounds the keys that samples may have come under without being listed. A key is new only if it can't be among them.
+type UnlistedKeys struct {
+	// AnyPlain is set if the dataset had samples before its list began, which then stays empty.
+	AnyPlain bool
+	// Until is the latest time in a UUIDv7 that was dated after its own arrival.
+	Until logtypes.Time
 }
 
 // A SampleKey is the hash of an idempotency key, and where it was first used. No earlier removal can have taken its samples.
@@ -55,6 +65,8 @@ type RecentRemoval struct {
 	// Stamp is its record's, by which it ages. Time is no earlier than its call's arrival either, since stamps may trail.
 	Stamp, Time logtypes.Time
 	Bars        Bar
+	// KeysUntil is what UnlistedKeys.Until was then.
+	KeysUntil logtypes.Time
 	// Taken covers the times of the samples that it bars. That is all up to Time, until it is known which times the dataset had.
 	Taken Interval
 	// Where and Meaning are set if it BarsMatching or BarsTables.
@@ -73,7 +85,7 @@ const (
 	// BarsUnknown follows BarsMatching once the condition has had to be erased.
 	BarsUnknown
 	BarsAll
-	// BarsTables is that of a delete which was repeated by its positions, and so spares all later samples. During the replay period it bars
+	// BarsTables is that of a delete which was repeated by its positions, and follows its bar for samples, if any. During the replay period it bars
 	// a replacement that has a matching row, since that may be from before the delete. It loses its Where once that has had to be erased.
 	BarsTables
 )
@@ -108,8 +120,9 @@ func (c *Catalog) protectDelete(d *Dataset, r *Delete) {
 	d.changeProtection(func(p *protection) {
 		p.lastDelete = max(p.lastDelete, cmp.Or(r.Origin, c.Position))
 		p.removed, p.sampleTimes = c.windowOf(&r.Call), slices.Clone(p.sampleTimes)
+		takes := r.Predicate(c.Position, c.Time)
 		for _, b := range d.Blocks {
-			if b.IsSamples() {
+			if b.IsSamples() && (!r.Repeat || !takes.Spares(b)) {
 				p.sampleTimes.Add(b.Times(), 1)
 			}
 		}
@@ -122,19 +135,20 @@ func (c *Catalog) protectDelete(d *Dataset, r *Delete) {
 	})
 	switch {
 	case r.Origin != 0:
-	case r.Repeat:
-		c.addRemoval(d, RecentRemoval{Bars: BarsTables, Where: r.Where, Meaning: r.Meaning}, r.Call.Latest)
 	case r.DropVersion != 0:
 		c.endRemovals(d, Always.To)
 		if d.takesSamples() {
 			c.addRemoval(d, RecentRemoval{Bars: BarsNone}, r.Call.Latest)
-			d.changeProtection(func(p *protection) { p.TakesSamples, p.Keys = false, nil })
+			d.changeProtection(func(p *protection) { p.Removals = Removals{Recent: p.Recent} })
 		}
 	case !d.takesSamples():
 	case r.Covers == Always:
 		c.addRemoval(d, RecentRemoval{Bars: BarsAll}, r.Call.Latest)
 	default:
 		c.addRemoval(d, RecentRemoval{Bars: BarsMatching, Where: r.Where, Meaning: r.Meaning}, r.Call.Latest)
+	}
+	if r.Origin == 0 && r.Repeat {
+		c.addRemoval(d, RecentRemoval{Bars: BarsTables, Where: r.Where, Meaning: r.Meaning}, r.Call.Latest)
 	}
 	if r.Origin == 0 && d.Span == 1 {
 		d.narrowRemoval(c.Position, d.protection.sampleTimes)
@@ -204,7 +218,10 @@ func (d *Dataset) hasJustRemoved(horizon logtypes.Time) bool {
 func (c *Catalog) addRemoval(d *Dataset, r RecentRemoval, arrival logtypes.Time) {
 	r.Position, r.Stamp, r.Time = c.Position, c.Time, max(c.Time, arrival)
 	r.Taken = Interval{Always.From, r.Time + 1}
-	d.changeProtection(func(p *protection) { p.Recent = append(slices.Clip(p.Recent), r) })
+	d.changeProtection(func(p *protection) {
+		r.KeysUntil = p.Unlisted.Until
+		p.Recent = append(slices.Clip(p.Recent), r)
+	})
 }
 
 // ErasureDue returns when a removal's condition must leave the state, for the later steps to meet erase_within.
@@ -303,6 +320,8 @@ type NoteSamples struct {
 	KeyWindow time.Duration
 	// Version is that of the settings. A later one may be another incarnation's.
 	Version uint64
+	// Unlisted adds to the home's. AnyPlain counts only in the first note, since a later one may have seen listed samples.
+	Unlisted UnlistedKeys
 }
 
 func (r *NoteSamples) apply(c *Catalog) Verdict {
@@ -311,6 +330,8 @@ func (r *NoteSamples) apply(c *Catalog) Verdict {
 		return void(Stale)
 	}
 	d.changeProtection(func(p *protection) {
+		p.Unlisted.AnyPlain = p.Unlisted.AnyPlain || r.Unlisted.AnyPlain && !p.TakesSamples
+		p.Unlisted.Until = max(p.Unlisted.Until, r.Unlisted.Until)
 		p.TakesSamples = true
 		for _, hash := range r.Keys {
 			if p.Lacks(hash) {
@@ -332,7 +353,7 @@ func (r *Removals) FirstUse(hash uint64) logtypes.Position {
 
 // Lacks reports whether a NoteSamples would add a key. No key is ever forgotten, since it would then look new.
 func (r *Removals) Lacks(hash uint64) bool {
-	return len(r.Keys) < MaxSampleKeys && r.FirstUse(hash) == 0
+	return !r.Unlisted.AnyPlain && len(r.Keys) < MaxSampleKeys && r.FirstUse(hash) == 0
 }
 
 // AskRecentRemovals asks a home what a block of samples must be screened against.
@@ -348,6 +369,10 @@ type AskRecentRemovals struct {
 	HasJustRemoved bool
 	// SampleTimes, which any shard knows, covers the samples that it had at any delete.
 	SampleTimes TimeRanges
+	// HadSamples, which any shard knows too, is set if it has samples, or a removal has taken some.
+	HadSamples bool
+	// Span is as in Metadata.
+	Span uint32
 }
 
 func (q *AskRecentRemovals) answer(m *Machine) {
@@ -355,7 +380,8 @@ func (q *AskRecentRemovals) answer(m *Machine) {
 	p := cmp.Or(d.protection, &protection{})
 	q.Removals, q.SampleTimes, q.Version = p.Removals, p.sampleTimes, d.Settings.Version
 	q.Horizon = m.horizon(cmp.Or(m.memories[q.Dataset], &memory{}), q.KeyWindow)
-	q.HasJustRemoved = d.hasJustRemoved(q.Horizon)
+	q.HasJustRemoved, q.Span = d.hasJustRemoved(q.Horizon), d.Span
+	q.HadSamples = len(p.sampleTimes) > 0 || d.HasSamples() || slices.ContainsFunc(p.Recent, func(r RecentRemoval) bool { return r.Bars.BarsSamples() })
 }
 
 func (q *AskRecentRemovals) ask(c *codec.Codec) {
@@ -369,6 +395,9 @@ func (q *AskRecentRemovals) reply(c *codec.Codec) {
 	codec.Signed(c, &q.Horizon)
 	c.Flag(&q.HasJustRemoved)
 	q.SampleTimes.code(c)
+	q.codeUnlisted(c)
+	c.Flag(&q.HadSamples)
+	codec.Number(c, &q.Span)
 }
 
 func (r *NarrowRemoval) code(c *codec.Codec) {
@@ -383,6 +412,29 @@ func (r *NoteSamples) code(c *codec.Codec) {
 	codec.Signed(c, &r.KeyWindow)
 	codec.Number(c, &r.Version)
 	c.Require(r.KeyWindow > 0)
+	c.Sections(codec.Optional(tagUnlistedKeys, r.Unlisted != UnlistedKeys{}, r.Unlisted.code))
+}
+
+func (k *UnlistedKeys) code(c *codec.Codec) {
+	c.Flag(&k.AnyPlain)
+	codec.Signed(c, &k.Until)
+}
+
+// codeUnlisted follows code.
+func (r *Removals) codeUnlisted(c *codec.Codec) {
+	r.Unlisted.code(c)
+	for i := range r.Recent {
+		codec.Signed(c, &r.Recent[i].KeysUntil)
+	}
+}
+
+func (d *Dataset) unlistedKeysSection() codec.Section {
+	return codec.Optional(tagUnlistedKeys, d.protection != nil && d.protection.Unlisted != UnlistedKeys{}, func(c *codec.Codec) {
+		c.Require(d.protection != nil) // An earlier section has the rest of it.
+		if d.protection != nil {
+			d.protection.codeUnlisted(c)
+		}
+	})
 }
 
 func (r *Removals) code(c *codec.Codec) {

@@ -118,3 +118,23 @@ func TestACheckpointHasBothSectionsOfAProtection(t *testing.T) {
 		t.Errorf("it reads back as %+v", loaded.lookup(id).protection)
 	}
 }
+
+// ONC2 and ONC3.
+func TestStoredHistoryOfUnlistedKeys(t *testing.T) {
+	h, id := newStoredHistory(t), DatasetID{Tenant: 7, Name: "metrics"}
+	home := h.layout.Home(id)
+	h.add(home, Applied, &Data{Dataset: id, Batches: []Batch{{}}, Block: h.upload(1, 0, time.Second), KeyWindow: window})
+	h.add(home, Applied, &NoteSamples{Dataset: id, Keys: []uint64{5}, KeyWindow: window, Unlisted: UnlistedKeys{true, 8}})
+	h.add(home, Applied, &Delete{Dataset: id, Where: "x", Key: Key{1}, KeyWindow: window, Meaning: Meaning{Dialect: 1}, Protects: true})
+	h.add(home, Applied, &NoteSamples{Dataset: id, KeyWindow: window, Unlisted: UnlistedKeys{Until: 9}})
+	h.pinState("unlisted-keys", home)
+	fixture.Lines(t, "unlisted-keys.history", h.lines)
+	image, digest := h.machines[home].catalog.Encode()
+	loaded, err := LoadCatalog(h.layout, home, image, digest)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if p := loaded.lookup(id).protection; p.Unlisted != (UnlistedKeys{true, 9}) || p.Keys != nil || p.Recent[0].KeysUntil != 8 {
+		t.Errorf("it reads back as %+v", p)
+	}
+}

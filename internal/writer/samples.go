@@ -24,8 +24,11 @@ import (
 // heldMargin allows for the error in two nodes' agreed time, so that a try which follows a removal's reply is not taken for a held one.
 const heldMargin = 100 * time.Millisecond
 
+// earlierSamplesWait bounds how long a silent shard holds up a dataset's first samples.
+const earlierSamplesWait = 5 * time.Second
+
 var errConditionErased = apierr.New(apierr.Unavailable, "some of the samples are dated before a delete of the last key window, whose condition erase_within has had erased: "+
-	"send them again after that window, or under a new Idempotency-Key")
+	"send them again after that window, or under a new UUIDv7 as the Idempotency-Key")
 
 // RemovedSamples refuses a block that has samples which a delete or a replacement has taken within the key window.
 type RemovedSamples struct{ Rows engine.RowSet }
@@ -73,11 +76,33 @@ func (c *Client) screenSamples(ctx context.Context, id shard.DatasetID, b *Block
 			record.Screened = &shard.Screened{Through: s.at, Version: s.Version}
 			return c.applyScreen(ctx, s, b)
 		}
+		note.Unlisted.AnyPlain = !s.TakesSamples && c.mayHaveHadSamples(ctx, s)
 		if _, err := c.Append(ctx, c.Layout.Home(id), note); err != nil {
 			return nil, errCannotCheck(err)
 		}
 	}
 	return nil, errCannotCheck(errors.New("the dataset's settings keep changing"))
+}
+
+// mayHaveHadSamples finds those that were saved before cluster version 5, whose keys no home has listed.
+func (c *Client) mayHaveHadSamples(ctx context.Context, home *sampleScreen) bool {
+	if home.HadSamples || home.Span < 2 {
+		return home.HadSamples
+	}
+	ctx, cancel := context.WithTimeout(ctx, earlierSamplesWait)
+	defer cancel()
+	answers, err := c.removalsIn(ctx, home.Dataset, c.Layout.ReadSet(home.Dataset, home.Span)[1:])
+	return err != nil || slices.ContainsFunc(answers, func(q shard.AskRecentRemovals) bool { return q.HadSamples })
+}
+
+func (c *Client) removalsIn(ctx context.Context, id shard.DatasetID, shards []logtypes.Shard) ([]shard.AskRecentRemovals, error) {
+	answers := make([]shard.AskRecentRemovals, len(shards))
+	err := ForEach(shards, func(i int, at logtypes.Shard) error {
+		answers[i] = shard.AskRecentRemovals{Dataset: id, KeyWindow: c.KeyWindow}
+		_, err := shard.Ask(ctx, c.Log, at, &answers[i])
+		return err
+	})
+	return answers, err
 }
 
 // recentRemovals leaves out those whose key windows have ended, and takes back the times that have not come.
@@ -107,13 +132,7 @@ func (c *Client) narrowRemoval(ctx context.Context, id shard.DatasetID, position
 	if home, _, err := c.recentRemovals(ctx, id); err != nil || !slices.ContainsFunc(home.Recent, isWide) {
 		return
 	}
-	shards := slices.Collect(maps.Keys(positions))
-	answers := make([]shard.AskRecentRemovals, len(shards))
-	err := ForEach(shards, func(i int, at logtypes.Shard) error {
-		answers[i] = shard.AskRecentRemovals{Dataset: id, KeyWindow: c.KeyWindow}
-		_, err := shard.Ask(ctx, c.Log, at, &answers[i])
-		return err
-	})
+	answers, err := c.removalsIn(ctx, id, slices.Collect(maps.Keys(positions)))
 	for _, q := range answers {
 		record.Times.AddAll(q.SampleTimes)
 	}
@@ -154,21 +173,26 @@ func hashOfSampleKey(key string) uint64 {
 // noteFor returns what the home must hear before a block is saved, or nil.
 func (s *sampleScreen) noteFor(b *Block) *shard.NoteSamples {
 	var keys []uint64
-	for _, key := range b.SampleKeys {
-		if key != "" && clock.KeyTime(key) == 0 && s.Lacks(hashOfSampleKey(key)) {
+	var ahead shard.UnlistedKeys
+	for i, key := range b.SampleKeys {
+		switch made := clock.KeyTime(key); {
+		case key == "":
+		case made == 0 && s.Lacks(hashOfSampleKey(key)):
 			keys = append(keys, hashOfSampleKey(key))
+		case made > max(b.Batches[i].Date.Latest, s.Unlisted.Until):
+			ahead.Until = max(ahead.Until, made)
 		}
 	}
-	if s.TakesSamples && keys == nil {
+	if s.TakesSamples && keys == nil && ahead.Until == 0 {
 		return nil
 	}
-	return &shard.NoteSamples{Dataset: s.Dataset, Keys: keys, KeyWindow: s.KeyWindow, Version: s.Version}
+	return &shard.NoteSamples{Dataset: s.Dataset, Keys: keys, KeyWindow: s.KeyWindow, Version: s.Version, Unlisted: ahead}
 }
 
 // isUnderNewKeys reports whether all of a block's batches have keys from after a removal.
 func (s *sampleScreen) isUnderNewKeys(b *Block, r shard.RecentRemoval) bool {
 	return len(b.SampleKeys) > 0 && !slices.ContainsFunc(b.SampleKeys, func(key string) bool {
-		return key == "" || clock.KeyTime(key) <= r.Time && s.FirstUse(hashOfSampleKey(key)) <= r.Position
+		return key == "" || clock.KeyTime(key) <= max(r.Time, r.KeysUntil) && s.FirstUse(hashOfSampleKey(key)) <= r.Position
 	})
 }
 
