@@ -101,6 +101,9 @@ func testWhatAQueryMakesIsCharged(t *testing.T, c *harness.Cluster, me caller) {
 		{`count(m * on (job) group_left (long) big)`, `count(m * on (job) group_left sum by (job) (big))`, 0},
 		{`count(big * on (job) group_right m)`, `count(sum by (job) (big) * on (job) group_right m)`, 0},
 		{`count(m * on (job) group_left (v) last_over_time(version[1s]))`, `count(m * on (job) group_left sum by (job) (version))`, 299},
+		// VAL1. Pairs whose results have the same labels make one series.
+		{`count(last_over_time(version[1s]) * on (job) group_right (v) m)`, `count(last_over_time(version{v=~"[0-4]"}[1s]) * on (job) group_right m)`, 299},
+		{`count(m > on (job) group_left (v) last_over_time(version{v=~"[0-4]"}[1s]))`, `count(m * on (job) group_left last_over_time(version{v=~"[0-4]"}[1s]))`, 299},
 		{`count(info(m))`, `count(info(m{i="1"}))`, 0},
 		{"count(" + copies + ")", `count(label_replace(big, "l", "$1", "long", "(.*)"))`, 0},
 		{`count(topk by (i) (1000, m))`, `count(topk by (job) (1000, m))`, 0},

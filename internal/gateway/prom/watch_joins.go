@@ -15,8 +15,17 @@ type pairing struct {
 	steps    int64
 	matching *signature
 	groups   map[uint64]*joinGroup
+	// A result has the labels of its series on the side base, and the included ones of the other. made has the results so far.
+	base     int
+	included *signature
+	made     map[joinResult]bool
 	// lefts counts the series on that side.
 	lefts int64
+}
+
+type joinResult struct {
+	base     *member
+	included uint64
 }
 
 // joinGroup is the series that have one signature.
@@ -31,6 +40,7 @@ type member struct {
 	group       *joinGroup
 	first, last int64
 	labelBytes  int
+	included    uint64
 	// isSpent says that a pair has used what the series paid when it was selected. passed counts the lefts that one on the right has met or outlived.
 	isSpent bool
 	passed  int
@@ -41,13 +51,16 @@ const (
 	right
 )
 
-func (s *snapshot) newPairing(matching *signature, steps int64) *pairing {
-	return &pairing{s: s, steps: steps, matching: matching, groups: map[uint64]*joinGroup{}}
+func (s *snapshot) newPairing(matching, included *signature, steps int64) *pairing {
+	return &pairing{s: s, steps: steps, matching: matching, included: included, groups: map[uint64]*joinGroup{}, made: map[joinResult]bool{}}
 }
 
 func (s *snapshot) watchJoin(b *parser.BinaryExpr, steps int64) {
 	m := b.VectorMatching
-	j := s.newPairing(newSignature(m.On, m.MatchingLabels), steps)
+	j := s.newPairing(newSignature(m.On, m.MatchingLabels), newSignature(true, m.Include), steps)
+	if m.Card == parser.CardOneToMany {
+		j.base = right
+	}
 	observe(&b.LHS, j.side(left, m.Card == parser.CardManyToOne))
 	observe(&b.RHS, j.side(right, m.Card == parser.CardOneToMany))
 }
@@ -84,7 +97,19 @@ func (j *pairing) newMember(l labels.Labels, first int64) *member {
 		group = &joinGroup{last: [2]int64{math.MinInt64, math.MinInt64}}
 		j.groups[hash] = group
 	}
-	return &member{group: group, first: first, labelBytes: int(l.ByteSize())}
+	included, _ := j.included.of(l)
+	return &member{group: group, first: first, labelBytes: int(l.ByteSize()), included: included}
+}
+
+// makesSeries notes a pair, and reports whether no earlier one had a result with the same labels.
+func (j *pairing) makesSeries(l, r *member) bool {
+	result := joinResult{l, r.included}
+	if j.base == right {
+		result = joinResult{r, l.included}
+	}
+	isNew := !j.made[result]
+	j.made[result] = true
+	return isNew
 }
 
 // meet pairs a series on the right with those on the left that live at some time in a range.
@@ -93,6 +118,8 @@ func (j *pairing) meet(r *member, from, to int64) {
 		must(j.s.spend(1))
 		switch l := lefts[r.passed]; {
 		case l.last < from:
+		case !j.makesSeries(l, r):
+			j.s.mustTake(bytesOfSeries(l.labelBytes+r.labelBytes, 0))
 		case !r.isSpent:
 			r.isSpent = true
 			j.s.mustTake(labelCopies * int64(l.labelBytes))
@@ -108,7 +135,7 @@ func (j *pairing) meet(r *member, from, to int64) {
 // watchInfo is for the join with series that the engine selects once it has the left side, by a pattern of all their jobs and instances.
 func (s *snapshot) watchInfo(call *parser.Call, steps int64) {
 	const bytesPerPatternByte = 64
-	j := s.newPairing(newSignature(true, []string{"instance", "job"}), steps)
+	j := s.newPairing(newSignature(true, []string{"instance", "job"}), newSignature(false, nil), steps)
 	see, targets := j.side(left, true), map[uint64]bool{}
 	observe(&call.Args[0], func(v promql.Vector, at int64) {
 		known := len(j.groups)
