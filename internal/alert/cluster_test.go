@@ -68,12 +68,16 @@ type simNode struct {
 }
 
 func withCluster(t *testing.T, queryNodes int, shards uint32, test func(c *simCluster)) {
+	withClusterAt(t, version.Latest(), queryNodes, shards, test)
+}
+
+func withClusterAt(t *testing.T, v version.Cluster, queryNodes int, shards uint32, test func(c *simCluster)) {
 	simtime.Test(t, func(t *testing.T) {
 		c := &simCluster{t: t, layout: shard.Layout{Shards: shards}, nodes: map[string]*simNode{}, audience: &audience{open: map[[2]string]string{}}}
 		c.log = logtest.New(func(s logtypes.Shard) log.Machine { return shard.NewMachine(c.layout, s) })
 		controlLog := logtest.New(func(logtypes.Shard) log.Machine { return control.NewMachine() })
 		c.view = control.NewView(controlLog, []cluster.Member{{Name: "q", Role: cluster.Query}}, slog.New(slog.DiscardHandler))
-		c.view.FoundedAt = version.Latest()
+		c.view.FoundedAt = v
 		c.fire()
 		t.Cleanup(func() {
 			c.running.Wait()

@@ -163,6 +163,7 @@ func (d *directory) decide(began time.Time, replies map[string]*peerReply) {
 		d.uptime = d.uptime.merged(h.Uptime)
 	}
 	d.updateUptime()
+	d.updateStalls()
 	ranked := d.evaluator.cfg.Peers.rank(d.shard)
 	d.cutOff = seemsCutOff(ranked, silent)
 	if d.unreadable && seemsCutOff(ranked, unheard) {

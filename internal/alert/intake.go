@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"regexp"
@@ -55,15 +56,28 @@ func (o outage) or(other outage) outage {
 	return o
 }
 
+// isForgotten reports whether no evaluation can still need it, or it is misdated.
+func (o outage) isForgotten(now logtypes.Time) bool {
+	return o.holdsUntil().Add(maxHold) < now || unlessMisdated(o.Until, now) == 0
+}
+
 // uptime is what a shard's evaluators know of the ingest nodes. It goes with their coverage, and so outlasts a move and a restart.
 type uptime struct {
 	// At is the last time at which one is known to have run.
 	At   logtypes.Time
 	Last outage
+	// Stalls has the recent outages of single datasets, by stallKey. It is replaced, never changed.
+	Stalls map[string]outage `json:",omitempty"`
 }
 
+func stallKey(id shard.DatasetID) string { return fmt.Sprint(uint64(id.Tenant), "/", id.Name) }
+
 func (u uptime) merged(other uptime) uptime {
-	return uptime{max(u.At, other.At), u.Last.or(other.Last)}
+	stalls := maps.Clone(u.Stalls)
+	for key, o := range other.Stalls {
+		lazymap.Put(&stalls, key, stalls[key].or(o))
+	}
+	return uptime{max(u.At, other.At), u.Last.or(other.Last), stalls}
 }
 
 // intakeReply is an ingest node's.
@@ -181,9 +195,7 @@ func (in *intake) takeIn(now logtypes.Time, replies []intakeReply) {
 	}
 	in.ranUntil = now
 
-	maps.DeleteFunc(in.stalls, func(_ shard.DatasetID, o outage) bool {
-		return o.holdsUntil().Add(maxHold) < now || unlessMisdated(o.Until, now) == 0
-	})
+	maps.DeleteFunc(in.stalls, func(_ shard.DatasetID, o outage) bool { return o.isForgotten(now) })
 	asked := in.suspects
 	in.suspects = nil
 	for _, reply := range replies {
@@ -229,6 +241,24 @@ func (d *directory) updateUptime() {
 	d.uptime.At = max(d.uptime.At, until)
 }
 
+// updateStalls adds the stalls that this node has heard of to those that the others have, and drops old ones. It needs d.mu.
+func (d *directory) updateStalls() {
+	e, heard := d.evaluator, uptime{}
+	e.intake.mu.Lock()
+	knowsTime := e.intake.knowsTime
+	for id, o := range e.intake.stalls {
+		if e.cfg.Layout.Directory(id.Tenant) == d.shard {
+			lazymap.Put(&heard.Stalls, stallKey(id), o)
+		}
+	}
+	e.intake.mu.Unlock()
+	if knowsTime {
+		now, all := e.clock.now(), d.uptime.merged(heard)
+		maps.DeleteFunc(all.Stalls, func(_ string, o outage) bool { return o.isForgotten(now) })
+		d.uptime = all
+	}
+}
+
 // lastOutage returns that which holds a rule for longest. It lasts until now if no ingest node is known to run.
 func (r *runner) lastOutage(s *schedule) outage {
 	d, e := r.directory, r.directory.evaluator
@@ -252,9 +282,13 @@ func (r *runner) lastOutage(s *schedule) outage {
 	}
 	e.intake.mu.Lock()
 	defer e.intake.mu.Unlock()
-	if len(e.intake.stalls) > 0 {
+	if len(e.intake.stalls)+len(u.Stalls) > 0 {
 		for _, name := range s.datasets() {
-			last = last.or(e.intake.stalls[shard.DatasetID{Tenant: r.id.Tenant, Name: name}])
+			id := shard.DatasetID{Tenant: r.id.Tenant, Name: name}
+			last = last.or(e.intake.stalls[id])
+			if o := u.Stalls[stallKey(id)]; !o.isForgotten(e.clock.now()) {
+				last = last.or(o)
+			}
 		}
 	}
 	return last

@@ -37,16 +37,21 @@ func (c *simIntake) startIngest(i int) {
 	}))
 }
 
+func addIntake(cluster *simCluster) *simIntake {
+	c := &simIntake{simCluster: cluster}
+	c.startIngest(0)
+	c.startIngest(1)
+	for _, m := range c.members {
+		c.nodes[m.Name].destroy()
+		c.start(m.Name, func(cfg *Config) { cfg.IngestNodes = c.ingestPeers(cfg, true) })
+	}
+	return c
+}
+
 // withIntake runs a test once a rule over the last 5 s fires. After any failure the sender is slow: it takes 8 s to come back.
 func withIntake(t *testing.T, test func(c *simIntake)) {
 	withCluster(t, 2, 1, func(cluster *simCluster) {
-		c := &simIntake{simCluster: cluster}
-		c.startIngest(0)
-		c.startIngest(1)
-		for _, m := range c.members {
-			c.nodes[m.Name].destroy()
-			c.start(m.Name, func(cfg *Config) { cfg.IngestNodes = c.ingestPeers(cfg, true) })
-		}
+		c := addIntake(cluster)
 		events, ranked := c.addWindowedRule(5*time.Second, time.Second)
 		tenant, _ := c.view.Tenant("t")
 		c.running.Go(func() {
@@ -76,6 +81,14 @@ func (c *simIntake) stopIngest() {
 	c.ingest[1].Load().destroy()
 }
 
+func (c *simIntake) failStorageFor(outage time.Duration) {
+	for _, isFailing := range []bool{true, false} {
+		c.failing[0].Store(isFailing)
+		c.failing[1].Store(isFailing)
+		time.Sleep(map[bool]time.Duration{true: outage}[isFailing])
+	}
+}
+
 // USR2.
 func TestNoAlertResolvesBecauseTheClusterTookNoWrites(t *testing.T) {
 	const outage = 15 * time.Second
@@ -102,12 +115,22 @@ func TestNoAlertResolvesBecauseTheClusterTookNoWrites(t *testing.T) {
 			time.Sleep(3 * time.Second)
 			c.ranked[0].destroy()
 		},
-		"storage": func(c *simIntake) {
-			for _, isFailing := range []bool{true, false} {
-				c.failing[0].Store(isFailing)
-				c.failing[1].Store(isFailing)
-				time.Sleep(map[bool]time.Duration{true: outage}[isFailing])
-			}
+		"storage": func(c *simIntake) { c.failStorageFor(outage) },
+		"storage, and then all nodes": func(c *simIntake) { // VAL3
+			c.failStorageFor(outage)
+			c.stopIngest()
+			c.ranked[0].destroy()
+			c.ranked[1].destroy()
+			c.startIngest(0)
+			c.restart(c.ranked[0])
+		},
+		"storage, and then a move to a new node": func(c *simIntake) {
+			c.ranked[1].destroy()
+			c.failStorageFor(outage)
+			time.Sleep(time.Second)
+			c.start(c.ranked[1].cfg.Name, func(cfg *Config) { cfg.IngestNodes = c.ingestPeers(cfg, true) })
+			time.Sleep(3 * time.Second)
+			c.ranked[0].destroy()
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -132,6 +155,32 @@ func TestAHoldLastsFromOneOfASendersTriesToTheNext(t *testing.T) {
 		if at > backoff && in.stalls[id].holdsUntil() <= now.Add(intakeEvery) {
 			t.Fatalf("the hold ends after %v", at)
 		}
+	}
+}
+
+// VAL6. The outage comes at each point of the rule's period. Events within half a window still fire, and the rule stays known.
+func TestNoRuleIsEvaluatedAsOfAnOutage(t *testing.T) {
+	const window, outage = 30 * time.Second, 12 * time.Second
+	for start := window; start < window+window/2; start += 3 * time.Second {
+		withCluster(t, 1, 1, func(cluster *simCluster) {
+			c := addIntake(cluster)
+			events, _ := c.addWindowedRule(window, window)
+			time.Sleep(start)
+			events.save("a", window/2)
+			c.stopIngest()
+			began := time.Now()
+			time.Sleep(outage)
+			c.startIngest(0)
+			time.Sleep(2 * window)
+			c.audience.wantHooked(c.t, "firing a, resolved a")
+			events.mu.Lock()
+			defer events.mu.Unlock()
+			for _, now := range events.nows {
+				if into := now.Sub(began); into > intakeLasts && into < 2*outage-intakeLasts { // its start is noticed that late at most
+					c.t.Errorf("with an outage at %v, the rule was evaluated as of %v into it", start, into)
+				}
+			}
+		})
 	}
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/alert/template"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/duration"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/event/samples"
 	"github.com/lanternwatch/shardlog/internal/query"
@@ -75,8 +76,21 @@ func (d *Definition) takePromQL(written Definition, name string) error {
 	return writer.CheckName(d.Dataset)
 }
 
+// earliestAsked returns the now() of the last answer that an earlier build may have recorded. That had no default offset, so
+// an answer for an earlier time would undo its changes.
+func (r *runner) earliestAsked(rule *rules.Rule, now logtypes.Time) logtypes.Time {
+	if rule.Now != r.ownNow && !r.directory.evaluator.isAtV5() {
+		r.othersNow = rule.Now
+	}
+	r.othersNow = unlessMisdated(r.othersNow, now)
+	return r.othersNow
+}
+
 func (e *Evaluator) querySeries(ctx context.Context, tenant query.Tenant, q promQuery, at round, timeout time.Duration) (*query.Answer, error) {
 	how := query.SampleRequest{Dataset: q.dataset, Timeout: timeout, ForAlert: true, Round: at.id}
+	if !q.isOffsetGiven {
+		q.offset = min(q.offset, max(0, time.Duration(at.now-at.notBefore)))
+	}
 	asked := at.now.Std().Add(-q.offset)
 	answer, err := e.cfg.PromQL(ctx, tenant, q.text, asked, how)
 	if err == nil && !q.isOffsetGiven && answer.Windows[q.dataset].ReachesExpired() {

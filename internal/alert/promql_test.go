@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/access"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/value"
+	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/control"
 	"github.com/lanternwatch/shardlog/internal/query"
 	"github.com/lanternwatch/shardlog/internal/rules"
@@ -89,6 +91,34 @@ func TestARuleInPromQLAllowsForLateSamplesUnlessItSaysOtherwise(t *testing.T) {
 			t.Error(err)
 		}
 	}
+}
+
+// VAL4. The first node stands for an earlier build, which has no default offset.
+func TestAnUpgradeTakesNoRuleBackInTime(t *testing.T) {
+	withClusterAt(t, version.V4, 1, 1, func(c *simCluster) {
+		broke := time.Now().Add(time.Minute)
+		var lag atomic.Int64
+		start := func(ahead time.Duration) {
+			c.node("query-0").destroy()
+			c.start("query-0", func(cfg *Config) {
+				cfg.PromQL = func(_ context.Context, _ query.Tenant, _ string, at time.Time, _ query.SampleRequest) (*query.Answer, error) {
+					lag.Store(int64(time.Since(at)))
+					return &query.Answer{Rows: [][]value.Value{series(1, "host", map[bool]string{false: "a", true: "b"}[at.Add(ahead).After(broke)])}}, nil
+				}
+			})
+		}
+		start(DefaultQueryOffset)
+		c.addRuleAs(`{"promql": "x", "dataset": "d", "every": "1s", "for": "0s"}`)
+		time.Sleep(time.Until(broke) + 3*time.Second)
+		start(0)
+		time.Sleep(time.Minute)
+		if fired, ended := c.audience.countHooked("firing"), c.audience.countHooked("resolved"); fired != 2 || ended != 1 {
+			c.t.Errorf("one alert followed another, and %d fired and %d resolved", fired, ended)
+		}
+		if got := time.Duration(lag.Load()); got != DefaultQueryOffset {
+			c.t.Errorf("the offset has become %v", got)
+		}
+	})
 }
 
 func TestTheDefaultOffsetTakesNoWindowPastAnExpiry(t *testing.T) {

@@ -1,11 +1,14 @@
 package alert
 
 import (
+	"cmp"
+	"errors"
 	"math"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/query"
+	"github.com/lanternwatch/shardlog/internal/rules"
 )
 
 // A rule whose window is at least its period misses no event that is saved within half a window of its own time.
@@ -18,17 +21,24 @@ const maxSlack = time.Second
 // watchdogTakes is how long after a rule has become unknown an ingest node has recorded that.
 const watchdogTakes = 7 * time.Second
 
+var errReplacedInGap = errors.New("the rule was not evaluated in time, and its dataset has been replaced")
+
 // A reach is zero for a rule that has no window as long as its period.
 type reach struct {
 	// until is the reach itself. stride is how far that would be from the answer's now(), had the answer been on time.
 	until  logtypes.Time
 	stride time.Duration
+	// now and read are the answer's, as reachOf takes them.
+	now, read logtypes.Time
+	// generations adds up those of the datasets, in the last answer that was on time. It is zero if there was none.
+	generations uint64
 }
 
 // reachOf takes an answer for some now(), which has all that was saved by some time.
 func (s *schedule) reachOf(answer *query.Answer, now, read logtypes.Time) reach {
-	r := reach{math.MaxInt64, math.MaxInt64}
+	r := reach{until: math.MaxInt64, stride: math.MaxInt64, now: now, read: read}
 	for _, w := range answer.Windows {
+		r.generations += w.Generation
 		for _, times := range w.Ranges {
 			start, end := logtypes.Time(times.Min), logtypes.Time(times.Max)
 			width, back := time.Duration(min(end, now)-start).Round(time.Millisecond), time.Duration(now-start)
@@ -57,6 +67,27 @@ func (r *reach) nextNow(at, covered logtypes.Time) (now logtypes.Time, isBehind 
 	}
 	now = min(at, max(r.until, covered.Add(r.stride)))
 	return now, time.Duration(at-now) > min(r.stride/10, maxSlack)
+}
+
+// clearOf returns the now() for a gap's evaluation, in place of one at which an outage held the rule. Events that get their time of
+// arrival would be missing there. An answer as of the outage's start has its whole window by now, so its reach mostly passes the hold.
+func (r *reach) clearOf(s *schedule, o outage, now, covered logtypes.Time) (_ logtypes.Time, ok bool) {
+	if now <= o.From || s.isPromQL() || s.heldBy(o, now) == nil {
+		return now, true
+	}
+	isTried := r.now >= o.From && s.heldBy(o, r.read) == nil && r.read > o.Until
+	return min(now, max(o.From, r.now, covered)), !isTried && covered <= max(r.now, o.From.Add(intakeLasts))
+}
+
+// passReplaced takes a gap's answer on a dataset that may have been replaced since its now(). That has neither the old events nor
+// the new ones, so it ends no alert. If it would begin one, there is no telling whether the rule would have at the time.
+func (r *runner) passReplaced(rule *rules.Rule, s *schedule, answer *wholeAnswer) error {
+	for _, a := range answer.alerts {
+		if _, known := rules.FindAlert(rule.Alerts, a.Labels); !known {
+			return cmp.Or(r.recordUnknown(rule, s, errReplacedInGap), errSuperseded)
+		}
+	}
+	return r.noteGap(s, &answer.reach)
 }
 
 // coveredUntil returns the now() of the last answer that the log or another evaluator vouches for, at some time. It needs r.mu.

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/query"
@@ -24,6 +25,10 @@ type simEvents struct {
 	// queries counts the answers, and widest is the longest time between two events of one.
 	queries int
 	widest  time.Duration
+	nows    []time.Time
+	// generation counts the replacements. While isAbsence is set, the answer is the host "none" if the window is empty, and else nothing.
+	generation uint64
+	isAbsence  bool
 }
 
 type simEvent struct {
@@ -45,14 +50,17 @@ func (e *simEvents) answer(request query.Request) *query.Answer {
 		times.Max = request.Now.UnixNano()
 	}
 	found := slices.DeleteFunc(slices.Clone(e.saved), func(event simEvent) bool { return !times.Contains(event.time.UnixNano()) })
-	answer := &query.Answer{Columns: []query.Column{{Name: "host"}}, Windows: map[string]query.Window{"d": {Ranges: []sql.Range{times}}}}
+	answer := &query.Answer{Columns: []query.Column{{Name: "host"}}, Windows: map[string]query.Window{"d": {Ranges: []sql.Range{times}, Generation: e.generation}}}
 	for i, event := range found {
 		if i == 0 || event.host != found[i-1].host {
 			answer.Rows = append(answer.Rows, []value.Value{value.String(event.host)})
 		}
 		e.widest = max(e.widest, event.time.Sub(found[0].time))
 	}
-	e.queries++
+	if e.isAbsence {
+		answer.Rows = [][]value.Value{{value.String("none")}}[min(len(found), 1):]
+	}
+	e.queries, e.nows = e.queries+1, append(e.nows, request.Now)
 	return answer
 }
 
@@ -134,6 +142,31 @@ func TestAGapBetweenWindowsIsEvaluated(t *testing.T) {
 				if fired != seconds || unknown > 0 || events.widest > window {
 					c.t.Errorf("%s at %v: %d of %d events fired, with %d unknown, and one answer spans %v", name, start, fired, seconds, unknown, events.widest)
 				}
+			})
+		}
+	}
+}
+
+// VAL5. Each version of the table has the row. The fault comes at each point of the rule's period.
+func TestAGapsEvaluationDoesNotTakeAReplacedDatasetForEmpty(t *testing.T) {
+	const every = 20 * time.Second
+	for isAbsence, want := range map[bool]string{false: "firing a", true: "unknown, known"} {
+		for start := every; start < every+every/2; start += 3 * time.Second {
+			withCluster(t, 1, 1, func(c *simCluster) {
+				events, _ := c.addWindowedRule(every, every)
+				c.running.Go(func() {
+					for running := true; running; running = beat.Sleep(c.t.Context(), time.Second) {
+						events.mu.Lock()
+						events.saved, events.generation, events.isAbsence = []simEvent{{time.Now(), "a"}}, events.generation+1, isAbsence
+						events.mu.Unlock()
+					}
+				})
+				time.Sleep(start)
+				c.setLogDown(true)
+				time.Sleep(13 * time.Second)
+				c.setLogDown(false)
+				time.Sleep(2 * every)
+				c.audience.wantHooked(c.t, want)
 			})
 		}
 	}

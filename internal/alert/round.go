@@ -19,8 +19,10 @@ type round struct {
 	now logtypes.Time
 	// isPast is set in a copy whose now is long before it began. Its query leaves out later events.
 	isPast bool
-	number uint64
-	began  time.Time
+	// notBefore is set in a copy too. The default offset of a rule in PromQL takes its query no further back.
+	notBefore logtypes.Time
+	number    uint64
+	began     time.Time
 }
 
 // rounds is safe for concurrent use.

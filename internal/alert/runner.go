@@ -39,7 +39,7 @@ const (
 // errSuperseded means that the rule changed during an evaluation, which must be done again.
 var errSuperseded = errors.New("the rule changed while it was evaluated")
 
-// errGapFound means that a runner's first answer has shown its window, which leaves a gap.
+// errGapFound means that an answer has given the runner only its reach, as a first one does whose window leaves a gap.
 var errGapFound = errors.New("the rule must first be evaluated for an earlier time")
 
 // runner evaluates one rule. Between evaluations it costs two timers and no goroutine.
@@ -87,6 +87,9 @@ type runner struct {
 	keepsSeenAfter logtypes.Time
 	// silences are the tenant's, as the directory last read them.
 	silences rules.Silences
+
+	// These belong to evaluate, and not to mu. ownNow is the now() of the last answer that it tried to record. For othersNow, see earliestAsked.
+	ownNow, othersNow logtypes.Time
 
 	// These belong to eraseHistory, and not to mu.
 	erasure erasure
@@ -411,10 +414,14 @@ func (r *runner) evaluate(rule *rules.Rule, s *schedule, roundsWhenDue uint64) (
 		covered = read
 	}
 	round.now, round.isPast = last.nextNow(read, covered)
-	if round.isPast && outage.Until > round.now.Add(-last.stride) && outage.length() > last.stride {
+	if round.isPast {
 		// Much of the gap's window would be empty for want of writes.
-		return nil, cmp.Or(r.recordUnknown(rule, s, errNoWrites), errSuperseded)
+		isHollow := outage.Until > round.now.Add(-last.stride) && outage.length() > last.stride
+		if round.now, ok = last.clearOf(s, outage, round.now, covered); isHollow || !ok {
+			return nil, cmp.Or(r.recordUnknown(rule, s, errNoWrites), errSuperseded)
+		}
 	}
+	round.notBefore = r.earliestAsked(rule, read)
 	now, timeout := round.now, s.queryTimeout()
 	result, err := e.query(r.ctx, tenant, s, round, timeout)
 	if err != nil {
@@ -436,6 +443,11 @@ func (r *runner) evaluate(rule *rules.Rule, s *schedule, roundsWhenDue uint64) (
 	result.Release()
 	if err != nil {
 		return nil, r.becomeUnknown(rule, s, err)
+	}
+
+	if answer.isBehind && answer.reach.generations != last.generations {
+		answer.reach.generations = last.generations
+		return nil, r.passReplaced(rule, s, answer)
 	}
 
 	answer.checked = time.Now()
@@ -470,6 +482,7 @@ func (r *runner) evaluate(rule *rules.Rule, s *schedule, roundsWhenDue uint64) (
 	if err := checkCapacityForAlerts(r.ctx, e.cfg.Log, r.directory.shard, record); err != nil {
 		return nil, r.becomeUnknown(rule, s, err)
 	}
+	r.ownNow = now
 	switch outcome, err := r.record(record); {
 	case err != nil:
 		return nil, err
