@@ -29,7 +29,7 @@ A wrong guess: the first build took the directory's list of unanswered rules for
 | Go by ingest nodes' readiness | It takes up to 20 s to notice a store that hangs, knows no single shard, and fails on a store that still takes small blocks |
 | **Ask ingest nodes how long they have run, and how each dataset's writes have fared** | Chosen |
 
-An outage that no sender meets holds no rule, unless no ingest node ran. The last time at which one ran goes with the coverage, in heartbeats and in its file, so a takeover or a restart of everything keeps the wait. A rule in SQL that does not read the clock waits only while the outage lasts, since its answer can't change until a sender is back.
+An outage that no sender meets holds no rule, unless no ingest node ran. The last time at which one ran goes with the coverage, in heartbeats and in its file, as do datasets' stalls ([VAL3](bugs/val3-a-restart-forgot-an-outage-of-writes.md)). So a takeover or a restart of everything keeps the wait. A rule in SQL that does not read the clock waits only while the outage lasts, since its answer can't change until a sender is back.
 
 If an outage of over half a window left a gap, the rule says `unknown` and is not evaluated for it. Events that get their time of arrival would leave that window empty.
 
@@ -38,7 +38,7 @@ A wrong guess: at first a failing dataset held its rules for as long again as it
 This can't see:
 
 - a fault in front of the ingest nodes, or the first 3 s of writes that hang, or the time between a sender's first and second failure;
-- a dataset's failures from before a query node started, once writes succeed again and no other evaluator is left;
+- a dataset's failures that no query node heard of, once writes succeed again;
 - the difference between ingest nodes that are down, and ones that none of a rule's query nodes can reach. The rule is `unknown` in both.
 
 ## What it costs

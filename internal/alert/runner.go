@@ -417,7 +417,8 @@ func (r *runner) evaluate(rule *rules.Rule, s *schedule, roundsWhenDue uint64) (
 	if round.isPast {
 		// Much of the gap's window would be empty for want of writes.
 		isHollow := outage.Until > round.now.Add(-last.stride) && outage.length() > last.stride
-		if round.now, ok = last.clearOf(s, outage, round.now, covered); isHollow || !ok {
+		round.now, ok = last.clearOf(s, outage, round.now, covered)
+		if isHollow || !ok {
 			return nil, cmp.Or(r.recordUnknown(rule, s, errNoWrites), errSuperseded)
 		}
 	}

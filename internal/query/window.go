@@ -14,8 +14,9 @@ import (
 // Window says how far back a statement asks about one dataset, and how far back that dataset goes.
 type Window struct {
 	// Start is the earliest lower bound on time among the statement's scans of the dataset.
+	// If they have only sql.Plan.ConditionStarts, it is now(), and the window has no retention or expiry.
 	Start time.Time
-	// Ranges has the times of each scan that has a lower bound, and of each condition in an aggregate that has.
+	// Ranges has the times of each scan that has a lower bound, and of each condition in an aggregate, an OR or HAVING that has.
 	Ranges []sql.Range
 	// Retention is the dataset's setting, or zero if it keeps events for ever.
 	Retention time.Duration
@@ -34,17 +35,20 @@ func (w Window) Length(now time.Time) time.Duration { return now.Sub(w.Start) }
 // windowsOf returns the window of a scan, by its dataset, or nil if the scan has no lower bound on time.
 func windowsOf(plan *sql.Plan, reply *leaf.Reply) map[string]Window {
 	start, bounded := plan.WindowStart()
-	if !bounded || reply.Home == nil {
+	inner := slices.Concat(plan.InnerStarts, plan.ConditionStarts())
+	if !bounded && len(inner) == 0 || plan.Range.Empty() || reply.Home == nil {
 		return nil
 	}
-	w := Window{Start: time.Unix(0, start).UTC(), Retention: reply.Home.Retention}
-	w.Ranges = []sql.Range{{Min: start, Max: plan.Range.Max}}
-	for _, inner := range plan.InnerStarts {
-		w.Ranges = append(w.Ranges, sql.Range{Min: max(inner, start), Max: plan.Range.Max})
+	w := Window{Start: time.Unix(0, plan.Now).UTC()}
+	if bounded {
+		w.Start, w.Retention, w.Ranges = time.Unix(0, start).UTC(), reply.Home.Retention, []sql.Range{{Min: start, Max: plan.Range.Max}}
+	}
+	for _, from := range inner {
+		w.Ranges = append(w.Ranges, sql.Range{Min: max(from, start), Max: plan.Range.Max})
 	}
 	for _, r := range reply.Read {
 		w.Generation = max(w.Generation, r.Generations.First)
-		if before := r.Expiry.Before.Std(); r.Expiry.Position != 0 && before.After(w.ExpiredBefore) {
+		if before := r.Expiry.Before.Std(); bounded && r.Expiry.Position != 0 && before.After(w.ExpiredBefore) {
 			w.ExpiredBefore = before
 		}
 	}

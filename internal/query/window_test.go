@@ -52,6 +52,11 @@ func TestAWindowHasTheTimesOfEachScanAndCondition(t *testing.T) {
 		"SELECT count(*) FROM d WHERE time BETWEEN now() - interval '6m' AND now() - interval '5m'":                      "[6m0s 5m0s]",
 		"SELECT count(*) FILTER (WHERE time >= now() - interval '1m') FROM d WHERE time >= now() - interval '1h'":        "[1m0s 0s 1h0m0s 0s]",
 		"SELECT k FROM d WHERE time >= now() - interval '1m' EXCEPT SELECT k FROM d WHERE time >= now() - interval '2m'": "[1m0s 0s 2m0s 0s]",
+		// VAL7.
+		"SELECT count(*) FROM d WHERE k = 'a' AND time >= now() - interval '1m' OR k = 'b' AND time >= now() - interval '1h'": "[1m0s 0s 1h0m0s 0s 1h0m0s 0s]",
+		"SELECT k FROM d WHERE time >= now() - interval '1h' GROUP BY k HAVING max(time) > now() - interval '1m'":             "[1m0s 0s 1h0m0s 0s]",
+		"SELECT k FROM d GROUP BY k HAVING count(*) > 0 AND now() - interval '1m' < max(time)":                                "[1m0s 0s]",
+		"SELECT k FROM d GROUP BY k HAVING max(time) < now() - interval '1m'":                                                 "[]",
 	} {
 		for range 3 { // The later runs use a kept plan.
 			now = now.Add(time.Second)
