@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/idempotency"
+	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/writer"
 )
@@ -101,6 +103,9 @@ func (n *Node) answerIfForgotten(ctx context.Context, b *batch, refusal error) (
 			return Receipt{}, err
 		}
 		if found.Position != 0 {
+			if isPart, err := n.wasSavedInPart(ctx, b, refusal); isPart || err != nil {
+				return Receipt{}, cmp.Or(err, refusal)
+			}
 			return n.answerFound(ctx, b, found)
 		}
 	}
@@ -121,6 +126,17 @@ func (n *Node) findByMark(ctx context.Context, b *batch) (shard.Receipt, error) 
 		return shard.Receipt{}, err
 	}
 	return n.datasets.FindTraces(ctx, b.dataset, b.Key, b.mark(), traces)
+}
+
+// wasSavedInPart reports whether a shipper's whole request, whose mark has been found, has an id that a limit may have
+// left out. A mark shows only that some selection was saved, so its gateway must then get the refusal, and sift it again.
+func (n *Node) wasSavedInPart(ctx context.Context, b *batch, refusal error) (bool, error) {
+	isSifted := quota.ValueBytes.Refused(refusal) || quota.FieldNames.Refused(refusal)
+	if !isSifted || !b.keyIsHash || cmp.Or(b.selection, wholeSelection) != wholeSelection || len(b.claims.Events) == 0 {
+		return false, nil
+	}
+	err := n.findSavedEvents(ctx, b)
+	return b.hasUnsavedID(), err
 }
 
 // answerFound asks for the receipt again, since the rows may be those of a racing try with another selection.

@@ -85,7 +85,8 @@ func FormatFrom(ctx context.Context, file *cluster.File, nodes []cluster.Node, f
 	}
 	// The new cluster's id is random, and every host has it.
 	epoch := shard.EpochFrom(file.ID)
-	restoration := shard.Restoration{Epoch: epoch, KeyWindow: time.Duration(file.KeyWindow), KeepsLineage: max(file.ClusterVersion, tenants.ClusterVersion) >= version.V4}
+	active := max(file.ClusterVersion, tenants.ClusterVersion)
+	restoration := shard.Restoration{Epoch: epoch, KeyWindow: time.Duration(file.KeyWindow), KeepsLineage: active >= version.V4, FlagsBlocks: active >= version.V5}
 	if file.Restores == nil { // this process fills every folder, so no other host must reach the same time
 		restoration.Time = logtypes.TimeOf(time.Now())
 	} else {

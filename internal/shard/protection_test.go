@@ -61,24 +61,15 @@ func TestStoredHistoryOfProtection(t *testing.T) {
 	fixture.Lines(t, "protection.history", h.lines)
 }
 
-// WRI9.
-func TestAnExpiryEndsNoDeletesProtection(t *testing.T) {
+// ONC6.
+func TestARestoreFlagsTheBlocksOfAnEarlierRelease(t *testing.T) {
 	h, id := newStoredHistory(t), DatasetID{Tenant: 7, Name: "requests"}
 	home := h.layout.Home(id)
-	add := func(n byte) Upload {
-		u := h.upload(n, -3*time.Hour, -2*time.Hour)
-		h.add(home, Applied, &Data{Dataset: id, Batches: []Batch{{}}, Block: u, KeyWindow: window, HasIDs: true})
-		return u
-	}
-	before := add(1)
-	h.add(home, Applied, &Delete{Dataset: id, Where: "x", Key: Key{1}, KeyWindow: window, Meaning: Meaning{Dialect: 1}, Protects: true})
-	deleted := h.now
-	add(2)
-	h.add(home, Applied, &Configure{Dataset: id, Settings: Settings{Version: 1, Requested: 1, Retention: time.Hour}, Width: 1})
-	h.add(home, Applied, &Expire{Dataset: id, KeepFields: true})
-	d := h.machines[home].catalog.lookup(id)
-	if kept := d.Tombstones(); len(d.Blocks) > 0 || len(kept) != 1 || kept[0].Blob != before.Blob || kept[0].Deleted != deleted {
-		t.Errorf("%d blocks are left, and these tombstones: %+v", len(d.Blocks), kept)
+	h.add(home, Applied, &Data{Dataset: id, Batches: []Batch{{}}, Block: h.upload(1, 0, time.Second), KeyWindow: window})
+	m := h.machines[home]
+	m.StartHistory(h.last+100, Restoration{Epoch: 1, KeyWindow: window, FlagsBlocks: true})
+	if !m.catalog.lookup(id).Blocks[0].HasIDs {
+		t.Error("the block is not taken to have marks")
 	}
 }
 

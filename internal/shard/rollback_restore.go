@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/idempotency"
 )
 
@@ -74,6 +75,8 @@ type Restoration struct {
 	Time logtypes.Time
 	// KeepsLineage needs cluster version 4: see rollback_lineage.go.
 	KeepsLineage bool
+	// FlagsBlocks is set if the cluster is founded at version 5 or later, and so has no NoteFinalized of that version to come.
+	FlagsBlocks bool
 }
 
 // StartHistory begins an epoch, and drops all that refers to the old cluster's readers, or to blobs that a backup lacks.
@@ -99,6 +102,9 @@ func (m *Machine) StartHistory(start logtypes.Position, r Restoration) {
 			bare.Vector = nil // compactors search again
 			d.Blocks[i] = &bare
 		}
+	}
+	if r.FlagsBlocks && m.version < version.V5 {
+		c.flagOlderBlocks()
 	}
 	m.boundPlain()
 	m.uploads, m.marks, m.pastTables = nil, nil, nil

@@ -43,14 +43,12 @@ func (b *Block) AsTombstone(at logtypes.Position, deleted logtypes.Time) *Tombst
 	return &Tombstone{Upload: b.Upload, Times: b.Times(), Deleted: deleted, WholeSince: at}
 }
 
-// bury disposes of a block that leaves without being rewritten. An expiry leaves no tombstone of its own, but ends no delete's.
+// bury disposes of a block that leaves without being rewritten. One that has expired leaves no tombstone even if
+// a delete waits for it, since that would shut out the events that only expired too.
 func (c *Catalog) bury(d *Dataset, b *Block) {
-	switch deletes := d.DeletesFor(b); {
-	case b.HasIDs && !d.whollyExpired(b):
+	if b.HasIDs && !d.whollyExpired(b) {
 		d.tombstones.set(append(d.Tombstones(), b.AsTombstone(c.Position, c.Time)))
-	case b.HasIDs && d.protection != nil && len(deletes) > 0:
-		d.tombstones.set(append(d.Tombstones(), b.AsTombstone(c.Position, deletes[len(deletes)-1].Time)))
-	default:
+	} else {
 		c.Garbage = append(c.Garbage, Garbage{b.Blob, c.Position})
 	}
 }

@@ -176,7 +176,7 @@ func anyRow(*repeatedRow) bool { return true }
 
 // find gives every open row its fate. The cheap steps come first.
 func (f *fateFinder) find(ctx context.Context) error {
-	steps := [...]func(context.Context) error{f.findByMarks, f.weighRemovals, f.trustReceipts, f.findTimeless, f.findDeleted, f.findByValues}
+	steps := [...]func(context.Context) error{f.findByMarks, f.weighRemovals, f.trustReceipts, f.trustMark, f.findTimeless, f.findDeleted, f.findByValues}
 	for _, step := range steps {
 		if len(f.openRows(anyRow)) == 0 {
 			break
@@ -265,12 +265,29 @@ func (f *fateFinder) trustReceipts(ctx context.Context) error {
 	for _, row := range f.openRows(anyRow) {
 		// After a rollback, a claim may be that of a batch which had left the event to a block that is lost.
 		hasReceipt := !row.hasID() && f.Own != nil || f.restsOnOwn(row) && ownHasAll || row.isUnmarked() && !guard.Active
-		switch {
-		case hasReceipt && row.removal <= expired && (row.hasID() || row.removal == expired || !f.Own.predatesRollback()): // Or else a lookup notes it.
-			row.settle(Kept)
-		case !row.hasID() && f.Own == nil && row.isTimeless: // Its request is saved, and nothing says when it arrived.
+		if hasReceipt && row.removal <= expired && (row.hasID() || row.removal == expired || !f.Own.predatesRollback()) { // Or else a lookup notes it.
 			row.settle(Kept)
 		}
+	}
+	return nil
+}
+
+// trustMark settles the rows with neither an id nor a time, of a request that has no receipt. Nothing says when they
+// arrived, so they are looked for only if some row of their request has just been deleted.
+func (f *fateFinder) trustMark(ctx context.Context) error {
+	rows := f.openRows(func(r *repeatedRow) bool { return !r.hasID() && r.isTimeless && f.Own == nil })
+	if len(rows) == 0 {
+		return nil
+	}
+	search, err := f.searchForDeleted(ctx, f.id, f.Marks)
+	if err == nil {
+		err = f.lookForMarks(ctx, f.id, search, len(search.timeless))
+	}
+	if err != nil || len(search.found) > 0 {
+		return err
+	}
+	for _, row := range rows {
+		row.settle(Kept)
 	}
 	return nil
 }
@@ -317,7 +334,7 @@ func (f *fateFinder) findDeleted(ctx context.Context) error {
 func (f *fateFinder) findByValues(ctx context.Context) error {
 	rows := f.openRows(func(r *repeatedRow) bool {
 		mayBeUnmarked := !r.hasID() || r.isUnmarked() || r.mayBeThinned || f.restsOnOwn(r)
-		return mayBeUnmarked && r.removal != surelyRemoved && (r.time != anyArrival || f.Own != nil)
+		return mayBeUnmarked && r.removal != surelyRemoved && (r.time != anyArrival || f.Own != nil || !r.hasID())
 	})
 	if len(rows) == 0 {
 		return nil
@@ -333,7 +350,7 @@ func (f *fateFinder) findByValues(ctx context.Context) error {
 			marks = f.Marks
 		}
 	}
-	var arrivals shard.TimeRange
+	arrivals := shard.AllTimes
 	if f.Own != nil { // A handover starts a receipt's window anew.
 		arrivals = shard.TimeRange{First: int64(f.Own.Kept.Add(-f.KeyWindow - arrivalSlack)), Last: int64(f.Own.Kept.Add(arrivalSlack))}
 	}
@@ -341,14 +358,20 @@ func (f *fateFinder) findByValues(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	owed := f.countEqualRows(prints)
+	owed, owedAt := f.countEqualRows(prints), map[int64]int{}
+	for _, row := range f.rows {
+		if !row.hasID() {
+			owedAt[row.time]++
+		}
+	}
 	for i, row := range rows {
 		count := found.counts[sought[i]]
 		equal := count.unmarked
 		if !row.hasID() && (found.metMark || row.isTimeless) { // Any timeless event with these values would prove nothing.
 			equal = count.marked
 		}
-		if equal >= owed[equalRowsKey{sought[i], row.hasID()}] {
+		isAllThere := !row.hasID() && found.markedAt[row.time] >= owedAt[row.time] // whatever a limit has made of their values
+		if isAllThere || equal >= owed[equalRowsKey{sought[i], row.hasID()}] {
 			row.settle(Kept)
 		} else if equal > 0 { // Nothing tells whether it is this one that is gone.
 			row.settle(Removed)

@@ -65,6 +65,8 @@ type valueSearch struct {
 
 	mu     sync.Mutex
 	counts map[fingerprint]equalRows
+	// markedAt counts the visible rows with one of marks, by their times.
+	markedAt map[int64]int
 	// metMark is set if any row at those times has one of marks.
 	metMark bool
 	earlier earlierRows
@@ -73,7 +75,7 @@ type valueSearch struct {
 // lookForValues takes at least one fingerprint.
 func (c *Client) lookForValues(ctx context.Context, id shard.DatasetID, sought []fingerprint, marks []block.Mark, arrivals shard.TimeRange) (*valueSearch, error) {
 	c.OnLookup()
-	s := &valueSearch{client: c, tenant: id.Tenant, marks: marks, counts: map[fingerprint]equalRows{}}
+	s := &valueSearch{client: c, tenant: id.Tenant, marks: marks, counts: map[fingerprint]equalRows{}, markedAt: map[int64]int{}}
 	for _, p := range sought {
 		s.counts[p] = equalRows{}
 		if p.time != anyArrival {
@@ -170,6 +172,9 @@ func (s *valueSearch) count(row fingerprint, isMarked bool, p presence) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.metMark = s.metMark || isMarked
+	if isMarked && p == visible {
+		s.markedAt[row.time]++
+	}
 	prints := []fingerprint{row}
 	if s.arrivals.Has(row.time) {
 		prints = append(prints, fingerprint{anyArrival, row.values})

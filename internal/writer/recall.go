@@ -65,12 +65,18 @@ func (c *Client) FindTraces(ctx context.Context, id shard.DatasetID, key shard.K
 	return shard.Receipt{Shard: seen.shard, Position: seen.position}, err
 }
 
+// belowDeletes is the position of a request that is found only in deleted rows. A tombstone does not say
+// where they were saved, and a receipt that lay above their delete would tell the sender that they count.
+const belowDeletes logtypes.Position = 1
+
 // keepSighting follows each lookup for a request's mark. A request that is answered by its mark leaves a note, which stands
 // for the mark for a key window, as a receipt would. Otherwise its retry after a drop would be taken for a reload.
 func (c *Client) keepSighting(ctx context.Context, id shard.DatasetID, key shard.Key, mark block.Mark, seen sighting) (sighting, error) {
 	noted := noteKey(key, "found "+string(mark[:]))
 	note, known, err := c.Receipt(ctx, id, noted)
 	switch {
+	case seen.presence == justDeleted:
+		seen.position = belowDeletes
 	case known && seen.presence == absent:
 		var guard shard.AskGuard // A rollback may have taken the rows, and left the note.
 		_, err = shard.Ask(ctx, c.Log, note.Shard, &guard)

@@ -257,12 +257,7 @@ func TestADeletedDocumentStaysDeletedThoughItHasExpiredSince(t *testing.T) {
 		f.send(node, timedDocuments(1, 2)+documents(3))
 		f.serve(3 * time.Hour)
 		f.deleteWhere(node, "id = 1")
-		setRetention := func(d time.Duration) {
-			orPanic(node.Configure(f.arrive(), ingest.Tenant{ID: 1}, "d", dataset.Change{Retention: &d}))
-		}
-		setRetention(24 * time.Hour)
-		f.appendTo(homeOfD, &shard.Expire{Dataset: datasetD})
-		setRetention(0)
+		f.expireOldEvents(node)
 		f.wantDoubted(node, timedDocuments(1, 100), 1)
 	})
 }
