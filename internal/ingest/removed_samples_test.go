@@ -17,6 +17,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/idempotency"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // removals take the series "a" from the dataset. All but the first take everything, and leave no events.
@@ -276,4 +277,15 @@ func TestAKeyFromAFastClockIsNewOnlyOnce(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestADeleteBarsNoSeriesThatTheDatasetNeverHad(t *testing.T) {
+	isolate.ExpectFailure(t, "FLT3", isolate.Limits{}, func(t *testing.T) {
+		simtime.Test(t, func(t *testing.T) {
+			d, old := newSpreadDataset(t), time.Now().Add(-time.Minute)
+			d.wantSaved(d.n, "", old, 1, "a")
+			d.deleteWhere("id IN ('a', 'b')")
+			d.wantSaved(d.n, "", old, 1, "b")
+		})
+	})
 }
