@@ -130,7 +130,7 @@ type Listing struct {
 	Incomplete bool
 	// Partial is set if any node did not answer. That one may hold the only copy of a put that failed.
 	Partial bool
-	// Few is set if under a third of the nodes answered, so that much can't be read.
+	// Few is set if under a third of the hosts answered, so that much can't be read.
 	Few bool
 	// OldestArrival is the oldest era among all the names that were put in the last few minutes, or zero.
 	// S3 tells none, but it refuses a request that was signed over 15 minutes ago.

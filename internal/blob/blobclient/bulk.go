@@ -96,7 +96,14 @@ func (c *Client) List(parent context.Context, prefix, after string, limit int) (
 	}
 	listing := merge(pages, limit)
 	listing.Incomplete, listing.Partial = !suffice(conclusive), len(pages) < len(v.nodes)
-	listing.Few = 3*len(pages) < len(v.nodes)
+	hosts, heard := map[string]bool{}, map[string]bool{}
+	for n, member := range v.Members {
+		hosts[member.Host] = true
+		if answered[n] {
+			heard[member.Host] = true
+		}
+	}
+	listing.Few = 3*len(heard) < len(hosts)
 	return listing, nil
 }
 

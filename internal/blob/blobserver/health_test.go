@@ -1,6 +1,8 @@
 package blobserver
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -22,5 +24,20 @@ func TestAStoreOfWhichFewNodesAnswerCannotBeRead(t *testing.T) {
 	c.eventually("the store is probed", monitor.Ready)
 	if monitor.Problem() == nil {
 		t.Error("one node of four passes for the store")
+	}
+}
+
+// FLT2: the host that is away has most of the nodes, and only one copy of each object.
+func TestAStoreCanBeReadWithoutItsLargestHost(t *testing.T) {
+	c := newCluster(t, 7, 3, testPace)
+	c.members = slices.Clone(c.members)
+	for i := range c.members {
+		c.members[i].Host = fmt.Sprint("host-", min(i, 2))
+	}
+	for _, n := range c.nodes[2:] {
+		n.stop()
+	}
+	if page, err := c.newClient().List(t.Context(), "", "", 1); err != nil || page.Few {
+		t.Errorf("two hosts of three give %+v, %v", page, err)
 	}
 }
