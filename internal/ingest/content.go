@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/idempotency"
 	"github.com/lanternwatch/shardlog/internal/quota"
@@ -128,15 +130,21 @@ func (n *Node) findByMark(ctx context.Context, b *batch) (shard.Receipt, error) 
 	return n.datasets.FindTraces(ctx, b.dataset, b.Key, b.mark(), traces)
 }
 
-// wasSavedInPart reports whether a shipper's whole request, whose mark has been found, has an id that a limit may have
+// wasSavedInPart reports whether a shipper's whole request, whose mark has been found, lacks an event that a limit may have
 // left out. A mark shows only that some selection was saved, so its gateway must then get the refusal, and sift it again.
 func (n *Node) wasSavedInPart(ctx context.Context, b *batch, refusal error) (bool, error) {
 	isSifted := quota.ValueBytes.Refused(refusal) || quota.FieldNames.Refused(refusal)
-	if !isSifted || !b.keyIsHash || cmp.Or(b.selection, wholeSelection) != wholeSelection || len(b.claims.Events) == 0 {
+	if !isSifted || !b.keyIsHash || cmp.Or(b.selection, wholeSelection) != wholeSelection {
 		return false, nil
 	}
-	err := n.findSavedEvents(ctx, b)
-	return b.hasUnsavedID(), err
+	repeat, release, err := n.buildRepeat(ctx, b)
+	if err != nil {
+		return false, err
+	}
+	defer release()
+	repeat.WasSaved, repeat.Marks = true, []block.Mark{b.mark()}
+	fates, err := n.datasets.Fates(ctx, b.dataset, repeat)
+	return slices.ContainsFunc(fates, func(f writer.Fate) bool { return f != writer.Kept }), err
 }
 
 // answerFound asks for the receipt again, since the rows may be those of a racing try with another selection.

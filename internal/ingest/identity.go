@@ -187,10 +187,8 @@ func (n *Node) expectRetry(ctx context.Context, b *batch, failure error) {
 
 func (b *batch) allHaveIDs() bool { return b.rows > 0 && b.leftOut+len(b.claims.Events) == b.rows }
 
-func (b *batch) isAllRepeats() bool { return b.allHaveIDs() && !b.hasUnsavedID() }
-
-func (b *batch) hasUnsavedID() bool {
-	return slices.ContainsFunc(b.claims.Events, func(e shard.EventID) bool { return !b.claims.Saved[e] })
+func (b *batch) isAllRepeats() bool {
+	return b.allHaveIDs() && !slices.ContainsFunc(b.claims.Events, func(e shard.EventID) bool { return !b.claims.Saved[e] })
 }
 
 // answerIfAllRepeats returns the refusal of a batch without a receipt, unless others have saved all of its events.

@@ -101,6 +101,20 @@ func TestARefusedDocumentWithAnIDDoesNotFailItsRequestAfterTheKeyWindow(t *testi
 	})
 }
 
+// ONC8. The advice for a removed event, to use a new key, would count the others twice.
+func TestAnEventThatALimitLeftOutIsNotTakenForRemoved(t *testing.T) {
+	withNode(t, func(f *fleet, _ *ledger) {
+		node, body := f.add(quota.Limits{quota.FieldNames: 5}), withoutIDs(sourcesWith(5, namesFrom(4, 10)))
+		for range 2 {
+			if told := f.conflicts(node, body); told != 0 {
+				t.Errorf("%d items got 409", told)
+			}
+			f.wantOnce([]int{0, 1, 2, 3})
+			f.serve(80 * time.Minute)
+		}
+	})
+}
+
 // ONC9.
 func TestALineThatWasSavedCutIsNotTakenForRemoved(t *testing.T) {
 	withNode(t, func(f *fleet, _ *ledger) {
