@@ -251,17 +251,6 @@ func TestADeleteOutlastsATryThatArrivedWithinItsWindow(t *testing.T) {
 	}
 }
 
-// WRI9. The expiry takes only a part of the block.
-func TestADeletedDocumentStaysDeletedThoughItHasExpiredSince(t *testing.T) {
-	withNode(t, func(f *fleet, node *ledger) {
-		f.send(node, timedDocuments(1, 2)+documents(3))
-		f.serve(3 * time.Hour)
-		f.deleteWhere(node, "id = 1")
-		f.expireOldEvents(node)
-		f.wantDoubted(node, timedDocuments(1, 100), 1)
-	})
-}
-
 // WRI2. Their claims have had their window, so the document that is still there counts again.
 func TestADeletedDocumentWithoutATimeStaysDeletedHoweverLongAgoItWasSaved(t *testing.T) {
 	for _, isErased := range []bool{false, true} {

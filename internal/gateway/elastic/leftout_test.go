@@ -40,16 +40,24 @@ func TestAnUnrelatedDeleteShutsOutNothingThatOnlyExpired(t *testing.T) {
 	})
 }
 
-func TestADeletedDocumentStaysDeletedThoughItsWholeBlockHasExpiredSince(t *testing.T) {
-	isolate.ExpectFailure(t, "WRI9", isolate.Limits{}, func(t *testing.T) {
-		withNode(t, func(f *fleet, node *ledger) {
-			f.send(node, timedDocuments(1, 2))
-			f.serve(3 * time.Hour)
-			f.deleteWhere(node, "id = 1")
-			f.expireOldEvents(node)
-			f.wantDoubted(node, timedDocuments(1, 2), 1)
-		})
+// wantDeletedThroughExpiry takes a block that has timed document 1.
+func wantDeletedThroughExpiry(t *testing.T, body string) {
+	withNode(t, func(f *fleet, node *ledger) {
+		f.send(node, body)
+		f.serve(3 * time.Hour)
+		f.deleteWhere(node, "id = 1")
+		f.expireOldEvents(node)
+		f.wantDoubted(node, timedDocuments(1, 100), 1)
 	})
+}
+
+// WRI9. The expiry takes only a part of the block.
+func TestADeletedDocumentStaysDeletedThoughItHasExpiredSince(t *testing.T) {
+	wantDeletedThroughExpiry(t, timedDocuments(1, 2)+documents(3))
+}
+
+func TestADeletedDocumentStaysDeletedThoughItsWholeBlockHasExpiredSince(t *testing.T) {
+	isolate.ExpectFailure(t, "WRI9", isolate.Limits{}, func(t *testing.T) { wantDeletedThroughExpiry(t, timedDocuments(1, 2)) })
 }
 
 // ONC5.
