@@ -15,6 +15,7 @@ The open ones that have no page are in [the known issues](../../README.md#known-
 | [COR5](cor5-a-leapt-clock-barred-new-samples.md) | A delete under a leapt clock barred new samples | lost samples, whose sender was told | fixed |
 | [EXT4](ext4-remote-write-of-the-other-version.md) | Remote write of the other version got 204 | loss | fixed |
 | [EXT7](ext7-streams-in-one-series.md) | Distinct OTLP streams of one request became one sample | loss | fixed |
+| [ONC4](onc4-a-delete-shut-out-events-that-only-expired.md) | A delete shut out events that only expired | lost data | fixed, by taking back a part of the fix for WRI9 |
 | [PUB2](pub2-points-own-job.md) | Points that differed in their own `job` were merged in silence | loss | fixed |
 | [RES2](res2-a-repeat-took-resent-documents.md) | A repeated delete took documents that were acknowledged after the restore | loss | fixed from cluster version 5, but for the other order |
 | [RES3](res3-a-repeat-changed-its-meaning.md) | A repeated delete changed its meaning | loss | fixed |
@@ -23,11 +24,15 @@ The open ones that have no page are in [the known issues](../../README.md#known-
 | [OPE3](ope3-labels-change-at-finalize.md) | OTLP points got other labels from `finalize` on | double count, in no release | fixed, but for maps |
 | [ADM102](adm102-a-resent-sample-undid-its-delete.md) | A sample that was sent again undid its delete | deleted data returns | fixed from cluster version 5 |
 | [HIS2](his2-a-paused-node-brought-samples-back.md) | A paused ingest node brought deleted samples back | deleted data returns | fixed from cluster version 5 |
+| [ONC1](onc1-a-repeated-delete-barred-no-samples.md) | A delete that was repeated by its positions barred no samples | deleted data returns | fixed, with a rest that is open |
+| [ONC2](onc2-an-old-key-passed-for-new.md) | A key from before the upgrade passed for new | deleted data returns | fixed |
+| [ONC3](onc3-a-fast-clocks-key-passed-for-new.md) | A UUIDv7 from a fast clock passed for new | deleted data returns | fixed |
+| [ONC6](onc6-a-restore-left-older-blocks-unflagged.md) | A restore left an earlier release's blocks without protection | deleted data returns | fixed |
 | [RES4](res4-a-replayed-replacement-undid-a-delete.md) | A replayed replacement brought deleted rows back | deleted data returns | fixed from cluster version 5 |
 | [WRI2](wri2-a-backfill-undid-a-fresh-delete.md) | Events without ids came back right after their delete | deleted data returns | fixed for events that have an id or a time |
 | [WRI6](wri6-a-retry-of-repeats-undid-a-drop.md) | A retry brought dropped documents back, if its first try had only repeats | deleted data returns | fixed |
 | [WRI7](wri7-an-outage-ended-tombstones.md) | Replaced documents came back after an outage of some shards | deleted data returns | fixed |
-| [WRI9](wri9-an-expiry-ended-a-deletes-protection.md) | An expiry ended a delete's protection | deleted data returns | fixed, and for a block that expires whole from cluster version 5 |
+| [WRI9](wri9-an-expiry-ended-a-deletes-protection.md) | An expiry ended a delete's protection | deleted data returns | open for a block that expires whole before the delete is erased, and otherwise fixed |
 | [WRI10](wri10-a-held-resend-outlived-its-tombstone.md) | A held resend outlived its tombstone | deleted data returns | fixed |
 | [ADM139](adm139-a-short-run-failed-by-luck.md) | The benchmark's short run failed by luck | a test that was wrong | fixed |
 | [CLI2](cli2-a-date-with-an-offset-missed-a-field-of-dates.md) | JDBC's setDate missed a field of dates | wrong answer | fixed |
@@ -36,6 +41,8 @@ The open ones that have no page are in [the known issues](../../README.md#known-
 | [EXT2](ext2-reused-steps-change-an-answer.md) | Reused steps changed a range query's answer | wrong answer | fixed |
 | [EXT9](ext9-absent-value-saved-as-zero.md) | An OTLP point without a value was saved as 0 | wrong answer | fixed |
 | [FLT1](flt1-the-go-client-sent-large-floats-as-integers.md) | The Go client sent large floats as integers | wrong answer | fixed |
+| [ONC5](onc5-a-left-out-batch-got-a-receipt-above-its-delete.md) | A batch that was left out got a receipt above its delete | wrong answer | fixed, unless the delete took only a part of the batch |
+| [ONC7](onc7-left-out-documents-without-times-got-201.md) | Documents without times got 201 though they were left out | wrong answer | fixed within the key window of the delete |
 | [OPE1](ope1-a-skipped-version-was-not-recorded.md) | After a full stop that skipped a release, the active version was recorded nowhere | wrong answer, in no release | fixed |
 | [PGR1, PGR2](pgr1-pgr2-a-time-had-two-values.md) | On the PostgreSQL port a time had two values | wrong answer | fixed |
 | [PGR4](pgr4-a-short-outage-left-events-between-windows.md) | A short outage left events between two windows | wrong answer | fixed |
@@ -53,6 +60,11 @@ The open ones that have no page are in [the known issues](../../README.md#known-
 | [USR1](usr1-ordinary-lag-kept-a-rule-from-firing.md) | Ordinary lag kept a rule in PromQL from firing | wrong answer | fixed |
 | [USR2](usr2-the-clusters-own-outage-resolved-alerts.md) | The cluster's own outage resolved alerts | wrong answer | fixed |
 | [USR7](usr7-metadata-counted-as-bad.md) | Prometheus's metadata counted as bad batches | wrong answer | fixed |
+| [VAL3](val3-a-restart-forgot-an-outage-of-writes.md) | A restart made rules forget an outage of writes | wrong answer | fixed |
+| [VAL4](val4-an-upgrade-took-rules-back-in-time.md) | An upgrade took rules in PromQL 15 s back in time | wrong answer | fixed |
+| [VAL5](val5-a-late-evaluation-saw-a-replaced-table-empty.md) | A late evaluation saw a replaced dataset as empty | wrong answer | fixed |
+| [VAL6](val6-a-rule-was-evaluated-as-of-an-outage.md) | After a hold, a rule was evaluated as of the outage | wrong answer | fixed |
+| [VAL7](val7-a-window-under-or-or-having-missed-events.md) | A window under `OR` or in `HAVING` still missed late events | wrong answer | fixed |
 | [WRI1](wri1-a-raised-limit-doubled-a-request.md) | A request without ids counted twice once a limit was raised | wrong answer | fixed |
 | [WRI3](wri3-a-stand-in-counted-twice.md) | A syslog line with an id counted twice if it left a stand-in | wrong answer | fixed |
 | [WRI8](wri8-a-starting-gatherer-saved-repeats.md) | An ingest node that had just started saved stored and deleted events again | wrong answer | fixed |
@@ -70,6 +82,7 @@ The open ones that have no page are in [the known issues](../../README.md#known-
 | [HIS3](his3-an-impaired-gatherer-kept-batches.md) | One host's blocked port held senders on the healthy hosts for up to 20 s | hang | fixed |
 | [LIM1](lim1-slow-log-nodes-were-hung-up-on.md) | Clients hung up on slow log nodes, and asked everything again | hang | partly fixed: the hang-ups are gone, but the case that showed it has not been seen to hold |
 | [LIM2](lim2-dead-queries-kept-a-cluster-down.md) | Dead queries kept a cluster down after a shortage | hang | partly fixed |
+| [ONC8](onc8-a-request-with-some-ids-got-503-for-ever.md) | A request with some ids got 503 at every try after the key window | outage | fixed |
 | [OPE4](ope4-a-refused-build-marked-its-folders.md) | A host that was tried on a build too new for its cluster could not go back | outage, in no release | fixed |
 | [RES9 and OPE7](res9-a-lost-tombstone-failed-every-backup.md) | A lost tombstone failed every backup | outage | fixed for backups |
 | [RES10](res10-a-dead-host-of-three.md) | A dead host of three could not be replaced by a new one | hang | fixed |
@@ -81,8 +94,10 @@ The open ones that have no page are in [the known issues](../../README.md#known-
 | [DES1, DES2](des1-des2-a-deletes-steps-had-their-own-timeouts.md) | A delete's steps had timeouts of their own | refusal of ordinary use | fixed |
 | [DUR2](dur2-a-query-node-cut-from-the-blob-store.md) | A query node that could read no history stayed ready | broken promise | fixed |
 | [EXT10](ext10-remote-write-in-seconds.md) | Remote write in seconds landed in 1970 | other broken promise | fixed, but for the time 0 |
+| [FLT3](flt3-a-delete-bars-samples-that-it-never-took.md) | A delete bars samples that it never took | broken promise | open |
 | [HIS1](his1-promql-timeout-without-retry-after.md) | A PromQL timeout was 503 without `Retry-After` | other broken promise | fixed |
 | [HIS4](his4-a-power-cut-lost-the-rules-coverage.md) | After a power cut, rules never said that they had been blind | broken promise | fixed |
+| [ONC9](onc9-a-stored-push-with-a-cut-line-got-400.md) | A stored Loki push with a cut line got 400 when it came again | broken promise | fixed |
 | [PGR3](pgr3-a-reserve-took-over-without-unknown.md) | A reserve took a rule over without `unknown` | broken promise | fixed |
 | [PGR5, PGR6](pgr5-pgr6-a-new-target-heard-what-was-withheld.md) | A new target got repeats and ends of what it was never told | broken promise | fixed |
 | [RES7](res7-finalize-stopped-a-rule-with-braces.md) | `finalize` stopped a rule that had braces in a label | broken promise | fixed |
@@ -90,6 +105,7 @@ The open ones that have no page are in [the known issues](../../README.md#known-
 | [USR3](usr3-alert-test-stopped-at-a-past-error.md) | `alert test` stopped at one past error | broken promise | fixed |
 | [USR4](usr4-client-drops-promql-errors.md) | The Go client dropped the code of PromQL's errors | other broken promise | fixed |
 | [USR5](usr5-export-of-samples-does-not-come-back.md) | An export of samples came back as plain events | other broken promise | fixed, for exports of this release |
+| [VAL1](val1-a-join-with-a-restarting-pod-was-refused.md) | A join whose one side often changed its pod was refused | broken promise | fixed |
 | [WRI5](wri5-a-stored-batch-was-refused-at-a-quota.md) | After the key window, the repeat of a stored batch was 422 at a quota | broken promise | fixed |
 
 ## Found since c1638c7
