@@ -17,8 +17,6 @@ import (
 // A script shows one open bug from outside. Its file is testdata/ID-what-happens.py.
 type script struct{ bug, path string }
 
-var startsFromARelease = regexp.MustCompile(`\b(OLD|PREVIOUS)\b`)
-
 func scripts(t *testing.T) []script {
 	t.Helper()
 	paths, err := filepath.Glob("testdata/*-*.py")
@@ -61,9 +59,6 @@ func TestOpenBugsScripts(t *testing.T) {
 func (s script) run(t *testing.T) {
 	cmd := exec.Command("python3", "-B", s.path, harness.Binary(t))
 	cmd.Dir = "../.."
-	if text, _ := os.ReadFile(filepath.Join(cmd.Dir, s.path)); startsFromARelease.Match(text) {
-		cmd.Env = append(os.Environ(), "PREVIOUS="+harness.Release(t, "fe104f07"))
-	}
 	out, err := cmd.CombinedOutput()
 	var exit *exec.ExitError
 	switch {
