@@ -101,11 +101,11 @@ func TestOnlyALongScanComesInInstalments(t *testing.T) {
 	}
 	const twoWindows = "SELECT sum(v) FILTER (WHERE time > now() - interval '16 minutes'), sum(v) FROM d WHERE time > now() - interval '40 minutes'"
 	for _, panel := range []string{bucketCounts, twoWindows} {
-		before := s.nodes[0].views.Active()
+		s := newLongStage(t, 1, 0) // where no view of another statement can come late
 		if s.countInstalments(Request{SQL: panel}) == 0 {
 			t.Errorf("%s had no instalments", panel)
 		}
-		s.eventually("the panel gets a view by itself", func() bool { return s.nodes[0].views.Active() > before })
+		s.eventually("the panel gets a view by itself", func() bool { return s.nodes[0].views.Active() > 0 })
 		if n := s.countInstalments(Request{SQL: panel}); n > 0 {
 			t.Errorf("with a view, %s had %d instalments", panel, n)
 		}

@@ -40,6 +40,20 @@ func longSeries(from, to int64, value func(second int64) float64, labels ...stri
 	return s
 }
 
+// saveSeries sends a write again while the node is too busy for it, as Prometheus does.
+func (c caller) saveSeries(series []prompb.TimeSeries, headers ...string) {
+	c.t.Helper()
+	var r reply
+	harness.Eventually(c.t, "the node has time for the write", func() error {
+		r = c.remoteWrite(series, headers...)
+		if r.status == http.StatusServiceUnavailable && bytes.Contains(r.body, []byte("too busy")) {
+			return errors.New(string(r.body))
+		}
+		return nil
+	})
+	r.has(http.StatusNoContent, "")
+}
+
 func constant(int64) float64 { return 1 }
 
 // promRange asks for a step at each second up to end, or for an instant at second -end if that is not positive.
@@ -84,7 +98,7 @@ func testWhatAQueryMakesIsCharged(t *testing.T, c *harness.Cluster, me caller) {
 				timeSeries(0, 1, "__name__", "h", "le", "+Inf", "i", id), longSeries(int64(15*i), int64(15*i+15), constant, "__name__", "version", "job", "j", "v", id))
 		}
 	}
-	me.remoteWrite(series).has(http.StatusNoContent, "")
+	me.saveSeries(series)
 	limitQueryMemory(c, me, "made", 5_000_000)
 	copies := "big"
 	for i := range 200 {
@@ -130,7 +144,7 @@ func testLabelsAreChargedBeforeTheyAreBuilt(t *testing.T, c *harness.Cluster, me
 		short = append(short, timeSeries(0, 1, "__name__", "m", "l", fmt.Sprint(149_999-i)))
 	}
 	for dataset, series := range map[string][]prompb.TimeSeries{"shared": shared, "distinct": distinct, "short": short} {
-		me.remoteWrite(series, "Shardlog-Dataset", dataset).has(http.StatusNoContent, "")
+		me.saveSeries(series, "Shardlog-Dataset", dataset)
 	}
 	limitQueryMemory(c, me, "labels", 5_000_000)
 	allocated := func() float64 {
@@ -154,9 +168,9 @@ func testLabelsAreChargedBeforeTheyAreBuilt(t *testing.T, c *harness.Cluster, me
 // BND3, and its kind. Each would run for many minutes, and so past the client's patience.
 func testLongStretchesEndAtTheirDeadline(t *testing.T, _ *harness.Cluster, me caller) {
 	long := strings.Repeat("ab", 1<<20)
-	me.remoteWrite([]prompb.TimeSeries{
+	me.saveSeries([]prompb.TimeSeries{
 		longSeries(-150_000, 0, func(second int64) float64 { return float64(second * second % 9973) }, "__name__", "m"), timeSeries(0, 1, "__name__", "big", "long", long),
-	}).has(http.StatusNoContent, "")
+	})
 	slow := strings.Repeat("(?:a?b?){900}", 3) + ".*c"
 	for expr, end := range map[string]int64{
 		"mad_over_time(m[3d])": 10_000, "mad_over_time(sin(vector(time()))[150000s:1s])": 10_000,
@@ -171,7 +185,7 @@ func testLongStretchesEndAtTheirDeadline(t *testing.T, _ *harness.Cluster, me ca
 
 // BND4.
 func testPatternsPassSQLsChecks(t *testing.T, _ *harness.Cluster, me caller) {
-	me.remoteWrite([]prompb.TimeSeries{timeSeries(0, 1, "__name__", "m", "i", "host-7.example")}).has(http.StatusNoContent, "")
+	me.saveSeries([]prompb.TimeSeries{timeSeries(0, 1, "__name__", "m", "i", "host-7.example")})
 	large := "(" + strings.Repeat(".", 30) + "){1000}"
 	for selector, reason := range map[string]string{
 		`m{i=~"` + large + `"}`: "too large", "m{i!~ # why\n`" + large + "`}": "too large",
@@ -193,9 +207,9 @@ func testPatternsPassSQLsChecks(t *testing.T, _ *harness.Cluster, me caller) {
 
 // The size of what count_values gives is not known ahead, so its relabeling goes the way for large inputs.
 func testLargeRelabelingsGiveTheSame(t *testing.T, _ *harness.Cluster, me caller) {
-	me.remoteWrite([]prompb.TimeSeries{
+	me.saveSeries([]prompb.TimeSeries{
 		longSeries(0, 3, constant, "__name__", "m", "i", "a-1"), longSeries(1, 3, constant, "__name__", "m", "i", "é\n-2", "l", "old"), timeSeries(0, 1, "__name__", "m"),
-	}).has(http.StatusNoContent, "")
+	})
 	for _, call := range []string{
 		`label_replace(%s, "l", "$2:${1}", "i", "(.*)-(.)")`, `label_replace(%s, "l", "", "i", ".*2")`, `label_replace(-%s, "__name__", "n", "i", "a.*")`,
 		`label_join(%s, "l", "+", "i", "none", "l")`, `label_join(%s, "i", "")`, `label_replace(%s, "l", "x", "i", "(")`, `label_join(%s, "l", "", "")`,
@@ -217,12 +231,12 @@ func testLargeRelabelingsGiveTheSame(t *testing.T, _ *harness.Cluster, me caller
 // EXT2.
 func testOnlyStepwiseExpressionsAreReused(t *testing.T, _ *harness.Cluster, me caller) {
 	second := func(second int64) float64 { return float64(second) }
-	me.remoteWrite([]prompb.TimeSeries{
+	me.saveSeries([]prompb.TimeSeries{
 		longSeries(0, 5, constant, "__name__", "errors", "pod", "1", "service", "web"), longSeries(0, 60, constant, "__name__", "errors", "pod", "2", "service", "api"),
 		longSeries(0, 60, constant, "__name__", "errors", "pod", "3", "service", "web"),
 		longSeries(0, 20, second, "__name__", "old_total"), longSeries(45, 60, second, "__name__", "new_total"),
 		longSeries(0, 20, second, "__name__", "typed_total"), longSeries(45, 60, second, "__name__", "typed_total", "__type__", "counter"),
-	}).has(http.StatusNoContent, "")
+	})
 	for _, expr := range []string{
 		"topk(1, max by (service) (errors))", `rate({__name__=~"old_total|new_total"}[3s])`, `rate({__name__=~"old_total|new_total"}[3s:1s])`, "rate(typed_total[3s])",
 	} {
