@@ -29,12 +29,13 @@ These stay in the limits for now, since each suggested fix seems to drop new eve
 
 ## Tests that are looser, or missed a bug
 
-[A review](runs/review-of-loosened-tests.md) settled ADM144 to ADM149, ADM151 to ADM155 and ADM157. These remain.
+[A review](runs/review-of-loosened-tests.md) settled ADM144 to ADM147, ADM149, ADM151 to ADM155 and ADM157. These remain.
 
 | Id | What |
 | --- | --- |
 | ADM142 | The expected failures of KN8, SHP2, NT1, PRB3, ZAP4 and KN35 were removed or rewritten |
 | ADM143 | Rows of the promises were weakened. [The list](../docs/promise-list.md#rows-that-were-weakened) now says so |
+| ADM148 | Partly restored: an end may still be 20 s late for each rewind |
 | ADM150 | No run of the checker on hosts has had all faults at full load |
 | ADM156 | Three tests that failed by chance were changed. They look as strict |
 | ADM158 | Only the simulator catches a deposed sequencer's stale reads. No check of real processes catches them in CI |

@@ -61,10 +61,10 @@ The open ones that have no page are in [the known issues](../../README.md#known-
 | [USR2](usr2-the-clusters-own-outage-resolved-alerts.md) | The cluster's own outage resolved alerts | wrong answer | fixed |
 | [USR7](usr7-metadata-counted-as-bad.md) | Prometheus's metadata counted as bad batches | wrong answer | fixed |
 | [VAL3](val3-a-restart-forgot-an-outage-of-writes.md) | A restart made rules forget an outage of writes | wrong answer | fixed |
-| [VAL4](val4-an-upgrade-took-rules-back-in-time.md) | An upgrade took rules in PromQL 15 s back in time | wrong answer | fixed |
+| [VAL4](val4-an-upgrade-took-rules-back-in-time.md) | An upgrade took rules in PromQL 15 s back in time | wrong answer | fixed, but for a `PUT` that raises the offset |
 | [VAL5](val5-a-late-evaluation-saw-a-replaced-table-empty.md) | A late evaluation saw a replaced dataset as empty | wrong answer | fixed |
 | [VAL6](val6-a-rule-was-evaluated-as-of-an-outage.md) | After a hold, a rule was evaluated as of the outage | wrong answer | fixed |
-| [VAL7](val7-a-window-under-or-or-having-missed-events.md) | A window under `OR` or in `HAVING` still missed late events | wrong answer | fixed |
+| [VAL7](val7-a-window-under-or-or-having-missed-events.md) | A window under `OR` or in `HAVING` still missed late events | wrong answer | fixed, but for a window on an expression or after a join |
 | [WRI1](wri1-a-raised-limit-doubled-a-request.md) | A request without ids counted twice once a limit was raised | wrong answer | fixed |
 | [WRI3](wri3-a-stand-in-counted-twice.md) | A syslog line with an id counted twice if it left a stand-in | wrong answer | fixed |
 | [WRI8](wri8-a-starting-gatherer-saved-repeats.md) | An ingest node that had just started saved stored and deleted events again | wrong answer | fixed |
@@ -80,8 +80,8 @@ The open ones that have no page are in [the known issues](../../README.md#known-
 | [BND9](bnd9-symbols-read-at-each-use.md) | One tenant's remote writes stopped all others' | outage | fixed |
 | [DUR1](dur1-a-restart-beside-a-hung-disk.md) | A restart beside a hung disk stopped the logs until the hang ended | hang | fixed |
 | [HIS3](his3-an-impaired-gatherer-kept-batches.md) | One host's blocked port held senders on the healthy hosts for up to 20 s | hang | fixed |
-| [LIM1](lim1-slow-log-nodes-were-hung-up-on.md) | Clients hung up on slow log nodes, and asked everything again | hang | partly fixed: the hang-ups are gone, but the case that showed it has not been seen to hold |
-| [LIM2](lim2-dead-queries-kept-a-cluster-down.md) | Dead queries kept a cluster down after a shortage | hang | partly fixed |
+| [LIM1](lim1-slow-log-nodes-were-hung-up-on.md) | Clients hung up on slow log nodes, and asked everything again | hang | partly fixed: nearly all hang-ups are gone, and its script held in 8 of 9 runs on quiet cores |
+| [LIM2](lim2-dead-queries-kept-a-cluster-down.md) | Dead queries kept a cluster down after a shortage | hang | partly fixed: its script held in 3 of 3 runs on quiet cores, but ingest is still slow to catch up |
 | [ONC8](onc8-a-request-with-some-ids-got-503-for-ever.md) | A request with some ids got 503 at every try after the key window | outage | fixed |
 | [OPE4](ope4-a-refused-build-marked-its-folders.md) | A host that was tried on a build too new for its cluster could not go back | outage, in no release | fixed |
 | [RES9 and OPE7](res9-a-lost-tombstone-failed-every-backup.md) | A lost tombstone failed every backup | outage | fixed for backups |

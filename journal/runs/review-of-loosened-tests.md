@@ -53,3 +53,15 @@ The first guard on pledges had been thought redundant, and is not. The sequencer
 The other changes up to d472840d are names, moved paths of documents and added cases. The pinned hashes in test/layers were not judged. No lane of CI changed.
 
 The new tests that use real time were read for races, and none was found. Most of them also passed 4 to 20 times under that load.
+
+## From d472840d to 31d70b13
+
+Model-reviewed by reading, by a model that wrote none of them.
+
+| Change | Verdict |
+| --- | --- |
+| `TestAnExpiryEndsNoDeletesProtection` became an expected failure | Looser. ONC4's fix took back that part of WRI9's |
+| `TestBoundsOfPromQL` sends its samples again after 503 "too busy" | Slightly looser, in its setup only. It injects no fault |
+| `TestOnlyALongScanComesInInstalments` has a fresh node for each panel | As strict |
+| LIM2's script left test/known | It held in 3 of 3 runs on quiet cores, so it can't be an expected failure |
+| The restorations of ADM146, ADM147 and ADM153 to ADM155 | They do restore. ADM148's does only in part |
