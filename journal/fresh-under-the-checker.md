@@ -30,6 +30,17 @@ They were not timed apart.
 | 981061d2, eight | Failed `recovers`, by [TMB1](bugs/tmb1-a-tombstone-for-every-merge.md) |
 | 58fcc79a, eight, beside other overloaded cores | Passed. In its last minutes, up to a tenth of reads were refused |
 
+## The lane `race-checker`
+
+`TestPromises` failed `fresh` twice in one run at 6084a581, while compilers and other tests ran on the machine without regard to the lanes' cores. Under half of its reads succeeded. So both builds were then run once, side by side, each on twelve quiet cores and with the race detector.
+
+| Build | Verdict | Most cores in use | Reads that succeeded | Processor time |
+| --- | --- | --: | --: | --: |
+| fe104f07 | Passed | 11.3 | 72% | 1,494 s |
+| fa550b70 | Passed | 11.1 | 76% | 1,280 s |
+
+The lane fills its cores in both builds, so it has no room for a machine that is twice as slow. That is not mended.
+
 ## Wrong guesses
 
 The budget for hedged reads, and the smaller heap of 36845d6e, were the first suspects. The first two rows of the table cleared both. Queries that wait for views were the next, but a dump of the goroutines had none.

@@ -23,8 +23,7 @@ type lane struct {
 // The order packs them by their usual times, which are in journal/bugs/ci15-a-crowded-lane.md.
 //
 // The checker's promise of fresh answers is for nodes that have the cores they need, so it has lanes to itself.
-// Under the race detector its load needs five or six cores, and has twice that for a slow machine. So have "faults" and
-// "features", which need four, and "coded-faults", which needs six.
+// Its load nearly fills the cores of "race-checker" and "faults": see journal/fresh-under-the-checker.md.
 var lanes = []lane{
 	{name: "test", cores: 6, steps: testAll, needs: []program{shardlog, versitygw},
 		about: "go test ./..."},
