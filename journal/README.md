@@ -230,6 +230,7 @@ These are one story, oldest first.
 | [The check at the end of the round](runs/check-at-the-end-of-the-round.md) | An independent record of clients under power cuts, damage and upgrades, with the scenarios, 300 processes and the scripts of earlier bugs |
 | [Outside tests of the fixes after fe104f07](runs/outside-tests-after-fe104f07.md) | Three models' finds in the core, the clients and the operator's tools |
 | [Outside tests of the second fixes](runs/outside-tests-of-the-second-fixes.md) | Three more models try to break the fixes: repeats, values and rules, and a record under faults |
+| [An outside test of the third fixes](runs/outside-test-of-the-third-fixes.md) | One more model tries to break the fixes of ONC1 to ONC9, VAL1 to VAL7 and TMB1 |
 | [A review of loosened and changed tests](runs/review-of-loosened-tests.md) | A model's verdicts on ADM144 to ADM155 and on the tests that changed since fe104f07, and the planted bugs of ADM157 and ADM158 |
 | [The check of rare paths](runs/check-of-rare-paths.md) | Six default paths under the fault checker, each with a planted bug |
 | [Reference runs after table views](runs/reference-after-table-views.md) | Old and new builds in turn. `steady` is dearer than c1638c7, and half of `fleet` swings |

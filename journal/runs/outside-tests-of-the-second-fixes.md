@@ -3,7 +3,7 @@
 After [the first three tests](outside-tests-after-fe104f07.md), three more models that wrote none of the code read the round's fixes and tried to break them. One took repeats and deletes, at 58fcc79a. One took values and rules, at ed564330. One recorded clients' requests under faults.
 Each find was shown on unchanged programs in at least two runs, and its control held. The machine was crowded throughout.
 
-**Every one of the 18 finds was a gap in one of the round's fixes, or came with one.** [The index](../bugs/README.md) says what became of each. The fixes that followed have had no outside test.
+**Every one of the 18 finds was a gap in one of the round's fixes, or came with one.** [The index](../bugs/README.md) says what became of each. The fixes that followed had [one short test](outside-test-of-the-third-fixes.md).
 
 ## Repeats and deletes
 
