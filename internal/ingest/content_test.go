@@ -142,3 +142,27 @@ func TestAReceiptWithASHA256KnowsItsBodyAtAnySizeAndInAnyEncoding(t *testing.T) 
 		}
 	}
 }
+
+// BUF1. A buffer that went back to its pool twice would hold two requests' bodies at once.
+func TestALookAtARepeatLeavesItsBodyToTheRequest(t *testing.T) {
+	n := newCluster(t).node(Config{})
+	held, r := n.memory.Reserve(acme.ID), request("k", `{"id":1}`)
+	defer held.Release()
+	b := newBatch(t.Context(), acme, shard.DatasetID{Tenant: acme.ID, Name: "logs"}, &r, held)
+	b.queueTimeout = time.Minute
+	if err := readBody(&b.sent, &r); err != nil {
+		t.Fatal(err)
+	}
+	before := held.Bytes()
+	_, release, err := n.buildRepeat(t.Context(), b)
+	if err != nil {
+		t.Fatal(err)
+	}
+	release()
+	if held.Bytes() != before {
+		t.Errorf("the request held %d bytes for its body, and now holds %d", before, held.Bytes())
+	}
+	if next := getBytes(cap(b.sent.data)); &next[:1][0] == &b.sent.data[0] {
+		t.Error("the next request gets the buffer that has this one's body")
+	}
+}

@@ -167,6 +167,7 @@ func (n *Node) buildRepeat(ctx context.Context, b *batch) (_ writer.Repeat, rele
 		tenant: b.tenant, dataset: b.dataset, body: b.body, waiting: waiting{queueTimeout: b.queueTimeout},
 		charges: charges{charged: true, isRepeat: true}, eventIDs: eventIDs{identity: b.identity, version: b.version, rowIDs: []shard.EventID{}},
 	}
+	whole.sent.borrowed = true // b gives it back
 	events, err := n.build(ctx, []*batch{whole})
 	return writer.Repeat{Block: events, Events: whole.rowIDs, Aliases: whole.rowAliases}, func() {
 		whole.dropBlock()

@@ -53,6 +53,7 @@ The open ones that have no page are in [the known issues](../../README.md#known-
 | [PUB4, PUB5](pub4-pub5-rules-read-what-no-cluster-has.md) | Rules read `$externalLabels` and `ALERTS`, which were always empty | wrong answer | fixed |
 | [PUB6](pub6-an-annotation-quoted-the-rules-label.md) | An annotation quoted the rule's label in place of the series' | wrong answer | fixed |
 | [PUB7, PUB8, EXT6](pub7-pub8-templates-differed-from-prometheus.md) | Templates were refused or rewritten where Prometheus runs them | wrong answer | fixed |
+| [BUF1](buf1-two-requests-shared-a-buffer.md) | Two requests could share the buffer for their bodies | wrong answer | fixed, but for a 400 to some late resends |
 | [LST1](lst1-a-time-misses-itself-in-an-array.md) | On the PostgreSQL port, a time misses itself in `ARRAY(SELECT …)` | wrong answer | open |
 | [LST2, LST3, LST4](lst2-lst4-a-gap-is-evaluated-on-rows-that-never-were.md) | A gap is evaluated on a set of rows that no moment had | wrong answer | open |
 | [PUB9](pub9-pair-of-prometheus-servers.md) | Two Prometheus servers that write one series give a wrong rate | wrong answer | a limit (model-reviewed) |
