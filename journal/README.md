@@ -140,7 +140,7 @@ These are one story, oldest first.
 | [Deletion vectors](deletion-vectors.md) | Search for a delete's rows once, and save them. | Stands. |
 | [Keeping summaries](keeping-summaries.md) | The shard carries each summary's list of blocks through compaction, and deleted rows are saved beside it. | Stands. |
 | [Answering from summaries](summaries.md) | Keep a table for each set of fields that is in use, and read it with the engine. | Stands. |
-| [Table views](table-views.md) | Query nodes keep a busy dataset's tables as views, so a new panel scans no recent rows. | Stands, but [only while new panels keep coming](cold-start-cost.md). |
+| [Table views](table-views.md) | Query nodes keep a busy dataset's tables as views, so a new panel scans no recent rows. | [Removed](table-views.md#removed). |
 | [What summaries cost compactors](compactors-with-summaries.md) | Sets share a pass, a table's own keys are numbered as one, and old history for wishes is paced. | Stands. |
 | [What a delete costs beside summaries](deletes-beside-summaries.md) | Regroup from the first delete, and fetch a delete's rows once. | Stands. |
 | [Regrouping](regrouping.md) | Part closed hours by a hash of the field that deletes name, where that will pay. | Stands. |

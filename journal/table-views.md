@@ -89,3 +89,9 @@ Their reach was 62 minutes, and the window moved only with queries. So a pane's 
 - **Slices stay** for the panels that no table serves. Without them a restart would scan those panels' whole windows.
 - **A saved dashboard wishes only when it is opened.** The page turns its panels into SQL, so a server would need a second translator.
 - **Wished tables take far over 5% of a thin shard's bytes.** A day of `bench/variables` has 900,000 spans in each of 16 shards, and its tables took 35% of their blocks. Cells of an hour for the older days would leave about 21%. The classes hardly grow with the rows, so only summaries across shards would reach 5%.
+
+## Removed
+
+Table views served 1.7% of `steady`'s queries and cost its query nodes 0.12 µs an event. They made `whale`'s cold start refuse queries for half a minute. A trial that extended them to all tenants doubled the query nodes' cost, because the cube already folds each event once for half of all panes.
+
+The commit "Remove table views" took them out, and 8d5259aa still has them. A busy dataset's new panel now reads stored summaries, and scans the newest minute or two. The bug TAB4 went with them.

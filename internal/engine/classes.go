@@ -22,9 +22,6 @@ type Classes struct {
 // ScanClasses adds the events of the classes whose rows are within a range. The plan's filters, keys and
 // weights must come to the same for a class's row as for each of its events, and raise the same warnings.
 func (p *Partial) ScanClasses(ctx context.Context, c *Classes, within sql.Range) error {
-	if t, ok := p.state.(*tabulating); ok {
-		return t.addClasses(ctx, c, within)
-	}
 	return p.scanThrough(ctx, c.Block, within, func(i int, own agg.Aggregator) agg.Aggregator {
 		adder := agg.ClassAdder{Aggregator: own, Events: c.Events}
 		if i < len(c.States) {
@@ -52,9 +49,6 @@ func (p *Partial) scanThrough(ctx context.Context, b Block, within sql.Range, st
 // AddDifference adds the rows that addAll gives to a partial, less those that addGone gives, which must be among them and be
 // scanned. If there is no telling what is left, as for Subtract, it adds nothing and reports false.
 func (p *Partial) AddDifference(addAll, addGone func(*Partial) error) (ok bool, err error) {
-	if t, ok := p.state.(*tabulating); ok {
-		return true, t.addDifference(p, addAll, addGone)
-	}
 	// Without dictionaries, in which the values that are gone would stay.
 	plan := Counted(p.plan)
 	shared := &Shared{plan: plan, fingerprint: plan.Fingerprint}

@@ -14,13 +14,11 @@ import (
 type Encoded struct {
 	data      []byte
 	pageIndex *topk.PageIndex // more groups, or nil
-	// table is all that a plan with a Table has. It is nil if that has had no event.
-	table *Tabulated
 }
 
 // Size is the memory that f holds, in bytes.
 func (f Encoded) Size() int {
-	return cap(f.data) + f.pageIndex.Size() + f.table.size()
+	return cap(f.data) + f.pageIndex.Size()
 }
 
 var encodeBuffers = sync.Pool{New: func() any { return new([]byte) }}
@@ -54,9 +52,6 @@ func (p *Partial) encode(how agg.Encoding) (Encoded, error) {
 	if p.env.Err != nil {
 		return Encoded{}, p.env.Err
 	}
-	if t, ok := p.state.(*tabulating); ok {
-		return t.encode()
-	}
 	const maxKept = 16 << 20
 	buf := encodeBuffers.Get().(*[]byte)
 	data := p.append((*buf)[:0], how)
@@ -69,9 +64,6 @@ func (p *Partial) encode(how agg.Encoding) (Encoded, error) {
 
 // MergeEncoded adds what f holds.
 func (p *Partial) MergeEncoded(f Encoded) error {
-	if t, ok := p.state.(*tabulating); ok {
-		return t.addTabulated(f.table)
-	}
 	if p.merge(agg.Input{Reader: *wire.NewReader(f.data), Trusted: true, Shared: true}) == nil && f.pageIndex != nil {
 		return p.hold(f.pageIndex.Held(f.pageIndex.Size() / heldDiscount))
 	}

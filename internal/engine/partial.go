@@ -29,7 +29,7 @@ import (
 
 var errReleased = errors.New("the partial result was released")
 
-// state is what a partial has accumulated: groups, events, or a table.
+// state is what a partial has accumulated: groups, or events.
 type state interface {
 	// scan adds the rows of the scanner's block that pass filter.
 	scan(s *vector.Scanner, filter vector.Predicate)
@@ -76,12 +76,9 @@ func (s *Shared) NewPartial(budget Budget) *Partial {
 	p.env = agg.Env{Plan: plan, Dictionaries: &s.dictionaries, Hurry: s.hurry, Budget: budget}
 	p.meter.Reset(context.Background(), false)
 	p.env.Meter = &p.meter
-	switch {
-	case plan.Table != nil:
-		p.state = &tabulating{order: plan.Table.(TableOrder).Tabulation(), fields: plan.Fields, env: &p.env}
-	case plan.Grouped:
+	if plan.Grouped {
 		p.state = newGroups(p)
-	default:
+	} else {
 		p.state = newEvents(p)
 	}
 	p.env.State = p.state
@@ -151,9 +148,6 @@ func (p *Partial) Scan(ctx context.Context, b Block, within sql.Range) error {
 		p.env.Fail(errors.New("the columns lack rows that are in range"))
 		return p.env.Err
 	}
-	if t, ok := p.state.(*tabulating); ok {
-		return t.addRows(ctx, b, within)
-	}
 	s := vector.NewScanner(ctx, b, p.plan.Fields, within)
 	defer s.Release()
 	s.Meter.Reset(ctx, p.plan.Unlimited)
@@ -201,9 +195,6 @@ func (p *Partial) Merge(other *Partial) error {
 	}
 	f, err := other.encode(how)
 	p.env.Fail(err)
-	if other.plan.Table != nil {
-		return p.MergeEncoded(f)
-	}
 	_ = p.merge(agg.Input{Reader: *wire.NewReader(f.data), Trusted: true, Shared: shared, From: &other.env})
 	return p.hold(indexes...)
 }

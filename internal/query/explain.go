@@ -70,8 +70,5 @@ func (e *execution) explainSummaries(ctx context.Context, plan *sql.Plan) ([]str
 	if cover.Tables() == "" {
 		lines = notUsed(fmt.Sprintf("none of these times has a table of %s, with cells that fit the query's window and buckets", need.Wish(0)))
 	}
-	if e.node.views.KeepsTableFor(e.req.Dataset, reply.Listed, need) {
-		lines = append(lines, "Table views: nearly the last hour is read from one instead, up to the newest seconds, while the dataset is this busy and new panels keep being opened")
-	}
 	return lines, nil
 }

@@ -117,7 +117,7 @@ func (p *randomPolicy) CloseUntil(meta.Flow, *policy.Pace, policy.Room, policy.M
 }
 
 func (p *randomPolicy) Retire(f meta.Flow, _ []*policy.View, _ *policy.Pace, _ policy.Room, _ policy.Moment) meta.Retirement {
-	order := meta.Retirement{CatchUp: p.oneIn(20), CatchUpEarly: p.oneIn(20), DropText: p.some(len(f.Closed), 40), Drop: p.some(len(f.Closed)+1, 40)}
+	order := meta.Retirement{CatchUp: p.oneIn(20), DropText: p.some(len(f.Closed), 40), Drop: p.some(len(f.Closed)+1, 40)}
 	if p.oneIn(10) {
 		order.Late = p.below(len(f.Late) + 2)
 	}

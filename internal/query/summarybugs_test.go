@@ -16,10 +16,6 @@ const (
 	readerTest = ". TestSummariesGiveThePlainAnswerWhateverHappens"
 	pourTest   = ". TestAnyPartsArePouredOnceEach"
 	auditTest  = ". TestTheAuditAgreesWithSummaries"
-
-	tableViewTest      = ". TestTableViewsGiveThePlainAnswerWhateverHappens"
-	tableDeleteTest    = ". TestATableViewKeepsDeletedRowsBesideItsClasses"
-	tableViewAuditTest = ". TestTheAuditAgreesWithTableViews"
 )
 
 var summaryBugs = []struct{ name, test, file, correct, wrong string }{
@@ -41,14 +37,6 @@ var summaryBugs = []struct{ name, test, file, correct, wrong string }{
 	{"a build loses an unusable table's rows", pourTest, "scan/pour.go", "left = append(left, times.Intersect(Times(b)))", "_ = times"},
 	{"a block has only one part", pourTest, "scan/cover.go", "append(c.wanted[i][p.Block], p.Within)", "[]sql.Range{p.Within}"},
 	{"a class counts as one event, and only the audit looks", auditTest, "../engine/agg/classes.go", "groups, i)] += events[r]", "groups, i)] += min(events[r], 1)"},
-	{"a table view keeps its deleted rows", tableDeleteTest, "views/state/tables.go", "if err != nil || rest.Tabulated() ==", "if err == nil || rest.Tabulated() =="},
-	{"a second delete's rows take the place of the first's", tableDeleteTest, "../engine/tabulated.go", "t.keepRemoved(f.table.removed)", ""},
-	{"a pane that can't be subtracted from is lost", tableDeleteTest, "views/state/tables.go", "r.addGaps(sql.Map(unknown,", "r.addGaps(sql.Map(unknown[:0],"},
-	{"a merge of tables forgets their removed rows", tableViewTest, "../engine/tabulated.go", "t.keepRemoved(from.removed)", ""},
-	{"a table view is built with a summary's removed rows", tableDeleteTest, "../engine/tabulated.go", "return addGone(p)", "return nil"},
-	{"a table's kept result is not added", tableDeleteTest, "../engine/keptresults.go", "return to.MergeBytes(result)", "return nil"},
-	{"a table view's cells are wider than buckets", tableViewTest, "../summary/plan.go", "n.match(&k.Spec, k.order.Width,", "n.match(&k.Spec, 1,"},
-	{"a table view's panes are left out, and only the audit looks", tableViewAuditTest, "views/state/tables.go", "sum, sql.Map(r.panes,", "sum, sql.Map(r.panes[:0],"},
 }
 
 func TestPlantedBugsOfSummariesAreCaught(t *testing.T) {

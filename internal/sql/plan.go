@@ -80,16 +80,11 @@ type Plan struct {
 
 	// Pass is set if this is only a part of a query's plan. See For.
 	Pass *Pass
-	// Table is set in the plan of no query, which has only Fields besides. Its result is a table that other plans are answered from.
-	Table Table
 
 	Sites        []WarningSite // what each bit of Warnings stands for
 	TextWarnings []string      // about how the statement is written, whatever the events
 	ZoneUses     []ZoneUse
 }
-
-// A Table describes one of classes, as package summary has them.
-type Table interface{ String() string }
 
 // Fingerprint identifies a scan. It is a cryptographic hash.
 type Fingerprint [32]byte

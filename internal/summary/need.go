@@ -33,8 +33,6 @@ type aggNeed struct {
 // NeedOf returns an error if no table can answer the plan. That names the part which needs a scan.
 func NeedOf(plan *sql.Plan) (*Need, error) {
 	switch {
-	case plan.Table != nil:
-		return plan.Table.(*keptTable).need(), nil
 	case !plan.Grouped:
 		return nil, errors.New("the query lists events")
 	case plan.Pass != nil:

@@ -10,7 +10,6 @@
 //	learn.go    which tables to make, from rows and from wishes
 //	builder.go  makes a summary, which is some tables in one blob, from blocks and from other summaries
 //	format.go   reads one
-//	plan.go     a table as the plan of a view
 package summary
 
 import (

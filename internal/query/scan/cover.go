@@ -178,11 +178,6 @@ func (s *Scanner) setOf(stored *shard.SummarySet) summary.Set {
 	return set
 }
 
-// TablesOf returns those of all of a snapshot's sets.
-func (s *Scanner) TablesOf(snapshot *Snapshot) summary.Set {
-	return slices.Concat(sql.Map(snapshot.SummarySets, s.setOf)...)
-}
-
 func (c *Cover) want(snapshot int, b *shard.Block, times []sql.Range) {
 	if c.wanted[snapshot] == nil {
 		c.wanted[snapshot] = map[*shard.Block][]sql.Range{}

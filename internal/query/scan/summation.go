@@ -35,29 +35,6 @@ func (c *Cover) Scan(ctx context.Context) (Result, error) {
 	return c.addUp(ctx, s.shareFor(job), untouched, parts)
 }
 
-// ScanCovered is ScanParts from summaries where it can. The parts share no row.
-func (s *Scanner) ScanCovered(ctx context.Context, job *Job, shared *engine.Shared, parts []Part) (Result, error) {
-	c := s.coverParts(ctx, job, parts)
-	if c == nil {
-		return s.ScanParts(ctx, job, shared, parts)
-	}
-	var left []Part
-	for _, p := range parts {
-		for _, within := range c.leftOf(p) {
-			left = append(left, Part{p.Snapshot, p.Block, within})
-		}
-	}
-	return c.addUp(ctx, shared, nil, left)
-}
-
-// SummarizedRows guesses how many of the parts' rows ScanCovered would not scan.
-func (s *Scanner) SummarizedRows(ctx context.Context, job *Job, parts []Part) int64 {
-	if c := s.coverParts(ctx, job, parts); c != nil {
-		return c.Summarized
-	}
-	return 0
-}
-
 // addUp adds the tables, and scans what they leave, as rest returns that.
 func (c *Cover) addUp(ctx context.Context, shared *engine.Shared, untouched []Snapshot, parts []Part) (Result, error) {
 	s, job, m := c.scanner, c.job, c.newSummation()

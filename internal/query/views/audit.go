@@ -78,8 +78,6 @@ func (m *Manager) audit(ctx context.Context, q query) time.Duration {
 	case err != nil: // It proves nothing.
 	case agrees && q.summarized:
 		m.counts.Add(tally.SummaryAudited, 1)
-	case agrees && q.measures != nil:
-		m.counts.Add(tally.TableAudited, 1)
 	case agrees:
 		m.counts.Add(tally.Audited, 1)
 	case q.summarized:
@@ -124,11 +122,7 @@ func (m *Manager) compare(ctx context.Context, q *query) (agrees bool, err error
 	if !maintained || o.latest() == nil {
 		return false, errNoAudit
 	}
-	if q.measures != nil {
-		pickTableSample(q, o.latest())
-	} else {
-		m.pickSample(q, o.latest())
-	}
+	m.pickSample(q, o.latest())
 	r := q.bestReading(o)
 	if r == nil || q.isCostly(r) {
 		return false, errNoAudit
@@ -192,7 +186,7 @@ func (m *Manager) pickSample(q *query, s *state.State) {
 		}
 	}
 	for p := range s.Samples {
-		for h := p.History; h != 0 && !p.OfTable && (!p.Empty || rand.IntN(policy.AuditEmptyPanes) == 0); h &= h - 1 {
+		for h := p.History; h != 0 && (!p.Empty || rand.IntN(policy.AuditEmptyPanes) == 0); h &= h - 1 {
 			samples[bits.TrailingZeros64(uint64(h))].offer(p.View, p.Times)
 		}
 	}

@@ -41,10 +41,6 @@ func (set *viewSet) observe(q *query, shards []logtypes.Shard, at policy.Moment)
 		set.askedSince = at.Now
 	}
 	set.asked = at.Now
-	if v != nil && !repeated {
-		set.tableDemand.Note(&v.View, set.askedSince, at.Now)
-	}
-	set.keepTables(q, at)
 	// The shards' queries now come here, and would otherwise each find this node cold in turn.
 	if set.onStandby && policy.TakesOver(func() int64 { return q.scanWork(sql.AllTime) }, at) {
 		set.takeOver(at.Now)

@@ -41,9 +41,6 @@ func (m *Manager) Scan(ctx context.Context, job *scan.Job, snapshots []scan.Snap
 		return err
 	})
 	if _, panicked := errors.AsType[*guard.Panic](err); panicked {
-		for set, use := range summaries.tried {
-			m.banLater(set, use.view)
-		}
 		for _, q := range queries {
 			m.banLater(q.set, q.view)
 		}
@@ -92,11 +89,9 @@ func (m *Manager) scanGroups(ctx context.Context, job *scan.Job, snapshots []sca
 			if q.needsNoView {
 				job.CPU.NoteRepeating()
 			}
-			if !q.useTable(summaries.tables()) {
-				unserved = append(unserved, q.snapshots...)
-				defer m.maybeAudit(&q)
-				continue
-			}
+			unserved = append(unserved, q.snapshots...)
+			defer m.maybeAudit(&q)
+			continue
 		}
 		q.scanning, q.waited = scanning, waited
 		read := q.read
@@ -143,8 +138,6 @@ type query struct {
 	snapshots []scan.Snapshot // by shard number
 	set       *viewSet
 	view      *view // nil if there is none
-	// measures is set if that is a table view, as in state.Request.
-	measures []int
 	// coverage is that of the whole job, unless its window is short.
 	coverage policy.Coverage
 	// repeated says that the query has come before, and summarized that summaries answer this run.
@@ -207,10 +200,7 @@ func (q *query) awaitCompany(ctx context.Context) {
 func (q *query) bestReading(o outlook) (best *state.Reading) {
 	request := state.Request{Plan: q.job.Plan, Snapshots: q.snapshots, Changes: o.changes, Held: q.job.Held, Share: q.set.share}
 	if q.view != nil {
-		request.View, request.Measures = q.view.id, q.measures
-	}
-	if q.needsNoView && q.repeated {
-		request.KeepsFrom = q.set.manager.limits.TableCell()
+		request.View = q.view.id
 	}
 	for _, s := range slices.Backward(o.states) {
 		r := s.Read(request)
@@ -229,7 +219,7 @@ func (q query) readFlow(ctx context.Context) (result scan.Result, served bool, e
 	if q.set == nil {
 		return scan.Result{}, false, nil
 	}
-	q.view, q.measures = nil, nil
+	q.view = nil
 	o, _ := q.look()
 	if o.latest() == nil {
 		return scan.Result{}, false, nil
@@ -269,13 +259,10 @@ func (q *query) serve(ctx context.Context, r *state.Reading, mt *maintainer) (re
 	mt.backlog.Scanned += r.Backlog
 	mt.wakeIfDue()
 	q.set.mu.Unlock()
-	switch {
-	case q.view == nil:
+	if q.view == nil {
 		result.Stats.BlocksCached = 0 // Clients tell by that whether a query has a view.
 		m.counts.Add(tally.ServedFromFlow, 1)
-	case r.IsOfTable():
-		m.counts.Add(tally.ServedFromTable, 1)
-	default:
+	} else {
 		m.counts.Add(tally.Served, 1)
 	}
 	if r.Uses(tally.SliceRead) {
@@ -299,7 +286,7 @@ func (m *Manager) evaluate(ctx context.Context, job *scan.Job, r *state.Reading)
 		slot.Release()
 	}
 	shared := r.Shared()
-	result, err := m.scanParts(ctx, job, r, r.Parts)
+	result, err := m.cfg.Scanner.ScanParts(ctx, job, shared, r.Parts)
 	if err != nil || len(result.Failures) > 0 {
 		return result, err
 	}
@@ -312,11 +299,6 @@ func (m *Manager) evaluate(ctx context.Context, job *scan.Job, r *state.Reading)
 	}
 	if err := slot.Acquire(ctx); err != nil {
 		return scan.Result{}, err
-	}
-	if r.IsOfTable() {
-		if err := m.addTables(ctx, job, slot, r, &result); err != nil || len(result.Failures) > 0 {
-			return result, err
-		}
 	}
 	portions := r.Portions()
 	if err := m.scanPortions(ctx, job, slot, shared, result.Partial, portions); err != nil {

@@ -78,10 +78,6 @@ type viewSet struct {
 	warmed      time.Time
 	firstSights firstSights
 	capacity    policy.Capacity
-	// tables has the table views, of which some may no longer be active. tablesChecked is when it was last brought up to date.
-	tables        []*view
-	tablesChecked time.Time
-	tableDemand   policy.TableDemand
 	// resets counts the times that steps have failed for good since a query was last served.
 	resets int
 }

@@ -45,9 +45,6 @@ type demand struct {
 
 func (v *view) demand(now time.Time) demand {
 	d := demand{View: v.View, id: v.id, of: v, plan: v.plan, spreader: v.spreader, turn: v.Turn(now)}
-	if v.Table { // Its old panes, which may have deleted rows, go even while no query comes.
-		d.Slide(now)
-	}
 	if v.awaitsBuild() {
 		d.build = v.buildsWanted
 	}

@@ -23,25 +23,13 @@ import (
 
 // A coverer finds out what summaries have of a job's rows, once somebody asks.
 type coverer struct {
-	cover func() *scan.Cover
-	// tables returns nil unless table views serve the job. coverage is then theirs.
-	tables   func() *tableCover
+	cover    func() *scan.Cover
 	coverage func() policy.Coverage
-	// tried has the table views that have been looked into.
-	tried map[*viewSet]tableUse
 }
 
 func (m *Manager) newCoverer(ctx context.Context, job *scan.Job, snapshots []scan.Snapshot) *coverer {
 	c := &coverer{cover: sync.OnceValue(func() *scan.Cover { return m.cfg.Scanner.Cover(ctx, job, snapshots) })}
-	need := sync.OnceValues(func() (*summary.Need, error) { return summary.NeedOf(job.Plan) })
-	c.tables = sync.OnceValue(func() *tableCover {
-		c.tried = map[*viewSet]tableUse{}
-		return m.coverByTables(ctx, job, snapshots, need, c.tried)
-	})
 	c.coverage = sync.OnceValue(func() policy.Coverage {
-		if tables := c.tables(); tables != nil {
-			return tables.Coverage
-		}
 		coverage := policy.Coverage{Summarized: c.cover().Summarized, Left: c.cover().Left}
 		if coverage.Summarized > 0 {
 			coverage.Recent = recentRows(job.Plan.Now, snapshots)
@@ -75,7 +63,7 @@ func (m *Manager) admitLater(q query) {
 		at := m.moment()
 		m.withSet(q.set.setKey, shards, func(set *viewSet) {
 			v := set.find(q.job.Plan)
-			if set == q.set && v != nil && !v.Active && !v.NeedsNone && !v.standby && !set.buildsTableFor(q.job.Plan) && set.admits(v, &q, together, at) {
+			if set == q.set && v != nil && !v.Active && !v.NeedsNone && !v.standby && set.admits(v, &q, together, at) {
 				set.maintain(v, &q, at.Now)
 			}
 		})
@@ -91,7 +79,7 @@ func (q *query) skipsBuild(c *coverer) bool {
 		return false
 	}
 	if q.job.ForRule || q.job.CPU.Priority() == admit.Alert { // Its build is about as quick as reading stored summaries.
-		return c.tables() != nil
+		return false
 	}
 	return c.coverage().Serves()
 }

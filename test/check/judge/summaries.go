@@ -21,7 +21,6 @@ func (v *Verdict) requireSummaries() {
 		"a delete's rows were saved":          "compaction_removed_rows_total",
 		"removed rows were subtracted":        "query_summaries_removed_rows_total",
 		"a node compared summaries to a scan": "query_view_events_total:summary_audited",
-		"a table view served a query":         "query_view_events_total:served_from_table",
 	} {
 		v.require(path, int(v.counters()[counter]))
 	}

@@ -44,8 +44,6 @@ type Flow struct {
 	HasText bool
 	// LaggingRows counts the rows of batches that came late as a whole, since all views last caught up.
 	LaggingRows int
-	// LateRows counts all late rows so far.
-	LateRows uint64
 	// RowsIn estimates the stored rows in a range, and stops counting at limit.
 	RowsIn func(r sql.Range, limit int64) int64
 }
@@ -66,8 +64,8 @@ type Retirement struct {
 	DropText, Drop []int
 	// Strays and Late count the oldest tables to drop. The views that lack any of the late rows take them in first.
 	Strays, Late int
-	// CatchUp has all views take in all late rows first, and CatchUpEarly those that the policy's CatchesUpEarly picks.
-	CatchUp, CatchUpEarly bool
+	// CatchUp has all views take in all late rows first.
+	CatchUp bool
 }
 
 // A Rollup orders one wide pane to be made of the panes that tile its times.

@@ -46,7 +46,7 @@ type Capacity struct {
 }
 
 // isPanel reports whether the view is of one query that no rule needs.
-func (v *View) isPanel() bool { return v.Length() != ShortWindow && !v.ForRule && !v.Table }
+func (v *View) isPanel() bool { return v.Length() != ShortWindow && !v.ForRule }
 
 func (c *Capacity) isLimited(now time.Time) bool { return now.Sub(c.needed) < limitLasts }
 

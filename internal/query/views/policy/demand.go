@@ -84,8 +84,6 @@ type View struct {
 	ForRule, Awaited bool
 	// Summarized is set while summaries serve the query, and NeedsNone while they do so about as cheaply as a view would.
 	Summarized, NeedsNone bool
-	// Table is set for a table view, whose window is no query's.
-	Table bool
 	// Swept is set once a build has left remnants for its slices.
 	Swept bool
 }
@@ -213,17 +211,17 @@ type extent struct {
 	sql.Range
 	// edgeUntil is how far the window's start, or retention, will soon have moved. It is below Min if neither cuts into the view.
 	edgeUntil int64
-	// live says that the view goes on to the cutoff, and coarse that it needs no narrow panes at its start.
-	live, coarse bool
+	// live says that the view goes on to the cutoff.
+	live bool
 }
 
 func (v *View) extentIn(site Site) extent {
-	x := extent{Range: sql.Range{Min: max(v.Window.Min, 0), Max: site.Cutoff}, edgeUntil: math.MinInt64, coarse: v.Table}
+	x := extent{Range: sql.Range{Min: max(v.Window.Min, 0), Max: site.Cutoff}, edgeUntil: math.MinInt64}
 	stride := v.nextStride()
 	if site.Floor > x.Min {
 		x.Min, stride = site.Floor, max(stride, value.Minute, int64(site.Retention/100))
 	}
-	if x.Min > 0 && !x.coarse {
+	if x.Min > 0 {
 		x.edgeUntil = grid.Later(x.Min, 2*stride)
 	}
 	x.live = v.Window.Max >= site.Cutoff-max(shortWindow, 3*v.nextStride())

@@ -108,7 +108,7 @@ func (z *Limits) CloseUntil(f meta.Flow, p *Pace, room Room, at Moment) int64 {
 // Retire implements Policy.
 func (z *Limits) Retire(f meta.Flow, views []*View, p *Pace, room Room, at Moment) meta.Retirement {
 	// When whole batches are late, their rows are too many for each query to scan, and fall into few panes.
-	order := meta.Retirement{CatchUp: f.LaggingRows > z.lateRows, CatchUpEarly: z.tablesCatchUp(f, views, p)}
+	order := meta.Retirement{CatchUp: f.LaggingRows > z.lateRows}
 	order.DropText, order.Drop = z.retireSegments(f, views, p, room, at)
 	most := max(z.lateRows, int(lateSeconds*p.rate))
 	// due returns how many of the first tables are not wanted, or don't fit.
@@ -280,7 +280,7 @@ func (z *Limits) EdgesRead(p *Pace, took time.Duration, now time.Time) {
 func (z *Limits) Edges(views []*View, site Site, p *Pace, panes PaneFinder) (edges []Edge) {
 	var own []Edge
 	for i, v := range views {
-		if v.isAlert() || v.Table || v.Cold || p.clock-v.Now < v.Stride/8 {
+		if v.isAlert() || v.Cold || p.clock-v.Now < v.Stride/8 {
 			continue
 		}
 		start := grid.Later(v.Window.Min, v.Stride)

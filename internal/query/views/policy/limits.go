@@ -66,10 +66,6 @@ type Limits struct {
 	// TakeOverAfter is how long queries must come to a standby before it builds panels that they did not ask for.
 	TakeOverAfter time.Duration
 
-	// A dataset has table views from tableRows in RecentRows on, and a TableDemand of tablePanels. If that is zero, it need not have any.
-	tableRows   int64
-	tablePanels float64
-
 	// A view is saved in a shard if its window reaches minSavedReach back, and has minSavedRows there.
 	minSavedReach, minSavedRows int64
 	series                      []Series // by reach
@@ -104,7 +100,7 @@ func Normal() *Limits {
 		},
 		minSliceRows: 1 << 18, maxSliceRows: 1 << 22, NarrowestSlice: value.Minute,
 		closeAfter: 40 * value.Second, resaveAfter: 6 * value.Hour, saveEvery: 15 * time.Second,
-		rushLasts: 5 * time.Second, auditRest: 200, tableRows: 3 << 22, tablePanels: 24,
+		rushLasts: 5 * time.Second, auditRest: 200,
 	}
 }
 
@@ -127,7 +123,7 @@ func Hurried() *Limits {
 			{reach: math.MaxInt64, Resolution: 15 * value.Second, widest: 5 * value.Minute, mergeFrom: 30 * value.Second},
 		},
 		minSliceRows: 1 << 9, maxSliceRows: 1 << 16, NarrowestSlice: 5 * value.Second,
-		closeAfter: 2 * value.Second, resaveAfter: value.Minute, saveEvery: time.Second, auditRest: 10, tableRows: 1 << 13,
+		closeAfter: 2 * value.Second, resaveAfter: value.Minute, saveEvery: time.Second, auditRest: 10,
 	}
 }
 

@@ -43,8 +43,6 @@ type Pace struct {
 
 	// alertsFrom is the time from which the flow keeps rows.
 	alertsFrom int64
-	// tablesCaughtUp is the flow's LateRows when its table views were last ordered to take those in.
-	tablesCaughtUp uint64
 	// foldPutOff says that the last advance closed no segment.
 	foldPutOff bool
 	// backfillGeneration is the one whose fields all of the kept rows should have, or zero at first.

@@ -79,7 +79,7 @@ func bucketOf(plan *sql.Plan) int64 {
 
 // keepFineUntil returns the time up to which a view keeps narrow panes, for its window's start to move through.
 func (z *Limits) keepFineUntil(x extent, room Room) int64 {
-	if x.Min > 0 && !x.coarse && !room.pressed {
+	if x.Min > 0 && !room.pressed {
 		return max(x.edgeUntil, grid.Later(x.Min, z.keepFine))
 	}
 	return x.edgeUntil
@@ -103,7 +103,7 @@ func tiles(panes []meta.Pane, within sql.Range, withStale bool) iter.Seq[meta.Pa
 // Rollups implements Policy. It finds the cells of a width that a view should have one pane for.
 func (z *Limits) Rollups(v *View, panes []meta.Pane, width int64, site Site, room Room) (rollups []meta.Rollup) {
 	x := v.extentIn(site)
-	if x.Empty() || x.Max-x.Min < max(3*width, minUses/2*v.period()) || v.Table && width > z.TableCell() {
+	if x.Empty() || x.Max-x.Min < max(3*width, minUses/2*v.period()) {
 		return nil
 	}
 	fewestTiles := 2

@@ -266,6 +266,6 @@ func (e *Epoch) DescribeFlow() meta.Flow {
 	return meta.Flow{
 		Cutoff: e.cutoff, Floor: FloorOf(e.snapshots), Generation: e.generation,
 		Closed: all[:open], Open: all[open:late], Late: all[late:strays], Strays: all[strays:],
-		HasText: e.typical().freeText() != nil, LaggingRows: e.laggingRows, LateRows: e.lateRows, RowsIn: e.RowsIn,
+		HasText: e.typical().freeText() != nil, LaggingRows: e.laggingRows, RowsIn: e.RowsIn,
 	}
 }

@@ -29,16 +29,6 @@ func (a *Advance) RetireRows(order meta.Retirement) error {
 		if err := a.catchUp(a.Views); err != nil {
 			return err
 		}
-	} else if order.CatchUpEarly {
-		var early []View
-		for i, v := range a.Views {
-			if a.CatchesUpEarly(i) {
-				early = append(early, v)
-			}
-		}
-		if err := a.catchUp(early); err != nil {
-			return err
-		}
 	}
 	for _, i := range order.DropText {
 		f.segments[i].rowTable = f.segments[i].withoutText()
@@ -162,7 +152,6 @@ func (a *Advance) addLate(views []View, sorted []sortedLate, owesFrom uint64) er
 		c := a.edit(v.ID)
 		tasks[i] = Task{v.ID, func(ctx context.Context, sum *engine.Partial) (err error) {
 			adder := lateAdder{State: a.State, sorted: sorted, sum: sum, masks: make([]lateMask, len(sorted))}
-			adder.mergesNothing = a.Deleted && v.Plan.Table != nil
 			for i := 0; i < len(c.panes) && err == nil; i++ {
 				p := *c.panes[i]
 				err = adder.addTo(ctx, &p)
@@ -182,8 +171,6 @@ type lateAdder struct {
 	sorted []sortedLate
 	sum    *engine.Partial
 	masks  []lateMask // by table
-	// mergesNothing is for large fragments while queries wait for a delete.
-	mergesNothing bool
 }
 
 // A lateMask hides the first so many rows to have arrived.
@@ -217,9 +204,6 @@ func (a *lateAdder) addTo(ctx context.Context, p *pane) error {
 	frozen := 0
 	for stale := a.stale(p); stale && frozen < len(p.fragments) && p.fragments[frozen].deletes < a.deletes; {
 		frozen++
-	}
-	if a.mergesNothing && len(p.fragments) < 2*maxFragments {
-		frozen = len(p.fragments)
 	}
 	kept := len(p.fragments) - absorbable(p.fragments, frozen)
 	last, err := seal(ctx, a.sum, p.fragments[kept:], a.deletes)

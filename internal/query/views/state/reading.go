@@ -20,10 +20,6 @@ type Request struct {
 	// View is zero to read from the flow and from blocks alone.
 	View ViewID
 	Plan *sql.Plan
-	// Measures is for a View that is a table view, which must answer the plan. It is as engine.Tabulated.AddClasses takes it.
-	Measures []int
-	// KeepsFrom, if set, has the plan's result kept beside each of that view's panes which is so wide.
-	KeepsFrom int64
 	// Snapshots are in the order of their shards. Changes has, for each of them, the shard's changes since the state's epoch.
 	Snapshots []scan.Snapshot
 	Changes   [][]Change
@@ -43,12 +39,8 @@ type Reading struct {
 
 	state    *State
 	contents *contents
-	// source has the panes. It is contents, unless it is a table view's.
-	source    *contents
-	measures  []int
-	keepsFrom int64
-	plan      *sql.Plan
-	panes     []*pane
+	plan     *sql.Plan
+	panes    []*pane
 	// portions are the rows of the segments that stand in for panes, and kept has their shares.
 	portions []Portion
 	kept     []share
@@ -59,15 +51,13 @@ type Reading struct {
 // Read returns nil if the request cannot be served from the state.
 func (s *State) Read(q Request) *Reading {
 	c, window := s.views[q.View], q.Plan.Range
-	own := c
-	if q.View == 0 || c != nil && c.plan.Table != nil {
-		own = s.newContents(q.Plan, q.Share)
+	if q.View == 0 {
+		c = s.newContents(q.Plan, q.Share)
 	}
-	if own == nil || len(s.snapshots) != len(q.Snapshots) {
+	if c == nil || len(s.snapshots) != len(q.Snapshots) {
 		return nil
 	}
-	c = cmp.Or(c, own)
-	r := &Reading{Snapshots: slices.Clone(q.Snapshots), state: s, contents: own, source: c, measures: q.Measures, keepsFrom: q.KeepsFrom, plan: q.Plan}
+	r := &Reading{Snapshots: slices.Clone(q.Snapshots), state: s, contents: c, plan: q.Plan}
 	for i := range r.Snapshots {
 		base, at := &s.snapshots[i], &r.Snapshots[i]
 		// In another generation, records may have been replayed that the changes lack.
@@ -95,12 +85,9 @@ func (s *State) Read(q Request) *Reading {
 	r.panes, gaps = cover(c.panes, window, func(p *pane) bool {
 		stale := !s.repairable(c, p)
 		r.Stale = r.Stale || stale
-		return p.times.Min >= floor && !stale && (c == own || p.hasMeasures(q.Measures))
+		return p.times.Min >= floor && !stale
 	})
 	r.addGaps(gaps)
-	if c != own && !r.Stale { // No step would fill the gaps that a table view leaves of another plan's window.
-		r.GapRows, r.GapWeight = 0, 0
-	}
 	return r
 }
 
@@ -170,10 +157,7 @@ func (r *Reading) HasStalePanes() bool { return slices.ContainsFunc(r.panes, r.s
 
 // Repair subtracts the deleted rows from the reading's own copies of its panes. It has those scanned instead that it can't repair.
 func (r *Reading) Repair(ctx context.Context, memory engine.Budget) error {
-	shared := r.source.shared
-	if !r.IsOfTable() {
-		shared = shared.For(engine.Counted(r.plan))
-	}
+	shared := r.contents.shared.For(engine.Counted(r.plan))
 	sum := shared.NewPartial(memory)
 	defer sum.Release()
 	var panes []*pane
@@ -181,7 +165,7 @@ func (r *Reading) Repair(ctx context.Context, memory engine.Budget) error {
 	for _, p := range r.panes {
 		times, err := p.times.Intersect(r.plan.Range), sql.Pause(ctx)
 		if err == nil {
-			p, err = r.state.repaired(ctx, r.source, shared, p, sum)
+			p, err = r.state.repaired(ctx, r.contents, shared, p, sum)
 		}
 		switch last := len(gaps) - 1; {
 		case err != nil:
@@ -210,7 +194,7 @@ func (r *Reading) Portions() []Portion {
 
 // AddPanes merges the panes into a partial of Shared, and returns how many fragments they had.
 func (r *Reading) AddPanes(ctx context.Context, sum *engine.Partial) (fragments int64, err error) {
-	for i := 0; i < len(r.panes) && err == nil && !r.IsOfTable(); i++ {
+	for i := 0; i < len(r.panes) && err == nil; i++ {
 		err = cmp.Or(sql.Pause(ctx), mergeInto(ctx, sum, r.panes[i].fragments))
 		fragments += int64(len(r.panes[i].fragments))
 	}

@@ -233,15 +233,13 @@ type Sample struct {
 	Times   sql.Range
 	History tally.History
 	Empty   bool
-	// OfTable says that the view is a table view, which only another plan can be read from.
-	OfTable bool
 }
 
 // Samples yields all panes.
 func (s *State) Samples(yield func(Sample) bool) {
 	for v, c := range s.views {
 		for _, p := range c.panes {
-			if !yield(Sample{v, p.times, p.history, len(p.fragments) == 0, c.plan.Table != nil}) {
+			if !yield(Sample{v, p.times, p.history, len(p.fragments) == 0}) {
 				return
 			}
 		}

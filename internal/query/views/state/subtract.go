@@ -7,7 +7,6 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/engine"
 	"github.com/lanternwatch/shardlog/internal/query/views/tally"
-	"github.com/lanternwatch/shardlog/internal/sql"
 )
 
 // Subtract repairs about so many bytes of the panes whose deleted rows have been found. The views with the lowest rank go first.
@@ -75,7 +74,7 @@ func (s *State) repaired(ctx context.Context, c *contents, shared *engine.Shared
 		if gone == nil {
 			break
 		}
-		rest, err := gone.subtractFrom(ctx, r.deletes, c.plan, shared, p, sum)
+		rest, err := gone.subtractFrom(ctx, r.deletes, shared, p, sum)
 		if rest == nil || err != nil {
 			return nil, err
 		}
@@ -87,15 +86,12 @@ func (s *State) repaired(ctx context.Context, c *contents, shared *engine.Shared
 
 // subtractFrom returns a pane without the removed rows, or nil if there is no telling what is left.
 // deletes is the repair's, and sum an empty partial of shared.
-func (r *removal) subtractFrom(ctx context.Context, deletes uint64, plan *sql.Plan, shared *engine.Shared, p *pane, sum *engine.Partial) (*pane, error) {
+func (r *removal) subtractFrom(ctx context.Context, deletes uint64, shared *engine.Shared, p *pane, sum *engine.Partial) (*pane, error) {
 	if r.spoils(p) {
 		return nil, nil
 	}
 	if r.removed == nil {
 		return p, nil
-	}
-	if plan.Table != nil {
-		return r.removeFromTable(ctx, plan, p)
 	}
 	defer sum.Reset()
 	if err := sum.Scan(ctx, BlockOf(r.removed), p.times); err != nil || sum.Empty() {

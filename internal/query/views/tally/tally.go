@@ -45,8 +45,6 @@ const (
 	IntakeCut                      // an advance had too much text to take in at once
 	OrderRefused                   // an order of the policy made no sense, and was not carried out
 	SummaryAudited                 // an answer from summaries agreed with a plain scan
-	ServedFromTable                // a group of shards was read from a table view
-	TableAudited                   // such an answer agreed with a plain scan
 	ServedInBands                  // a query was divided where it compares the time
 	NumEvents
 )
@@ -57,7 +55,7 @@ var Names = [NumEvents]string{
 	"pane_built", "pane_swept", "pane_swept_from_flow", "pane_swept_in_parts", "pane_built_in_bulk", "pane_repaired", "pane_spoiled",
 	"pane_rolled_up", "pane_consolidated", "converted", "evicted", "shed", "failed", "reset", "audited", "audit_mismatch",
 	"slice_saved", "save_failed", "remnant_saved", "slice_read", "slice_served", "slice_repaired", "slice_unusable",
-	"fetched_ahead", "edge_read", "intake_cut", "order_refused", "summary_audited", "served_from_table", "table_audited",
+	"fetched_ahead", "edge_read", "intake_cut", "order_refused", "summary_audited",
 	"served_in_bands",
 }
 
