@@ -1,12 +1,13 @@
 # LST1: on the PostgreSQL port, a time misses itself in `ARRAY(SELECT …)`
 
-- Status: open
+- Status: fixed
 - Kind: wrong answer
 - Found by: a model's outside test of VAL2's fix, in no release
-- Test: `test/known/testdata/LST1-a-time-misses-itself-in-an-array-of-a-subquery.py`, which is expected to fail
+- Test: `TestATimeHasOneValueOnThePostgresPort` in internal/query
+- Cost: one more call for each element of an array that is compared with a time
 
-**How it shows.** Events have times with nanoseconds, and another dataset has the same instants as text. `time = ANY(ARRAY(SELECT started_at FROM ends))` finds none of five, with no warning. `<> ALL` and the other direction are wrong too. HTTP, `IN (SELECT …)` and fe104f07 are right.
+**How it showed.** Events have times with nanoseconds, and another dataset has the same instants as text. `time = ANY(ARRAY(SELECT started_at FROM ends))` finds none of five, with no warning. `<> ALL` and the other direction are wrong too. HTTP, `IN (SELECT …)` and fe104f07 are right.
 
-**Cause.** It was not traced. The time is cut to microseconds, and the text that meets it through an array seems not to be.
+**Cause.** Times are cut in a pass over a statement's expressions. The comparison that `ANY` and `ALL` make for each element is captured inside a function, where that pass never saw it. So the time was cut, and the text that became a time was not. A cast to `timestamptz[]` and the searches `array_position`, `array_remove` and their like had the same fault.
 
-No fix has been tried.
+**Fix.** The binder cuts an expression over elements before it captures it, and the searches cut the elements that they read as times. A constant with finer digits is still compared exactly.

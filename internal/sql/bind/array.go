@@ -142,7 +142,7 @@ func (b *builder) mapElements(array *sql.Expr, convert func(*sql.Expr) *sql.Expr
 	if isText(array) && array.Value.Str() != "[]" {
 		return b.arrayOf(sql.Map(b.constantElements(array), convert))
 	}
-	converted := convert(b.elementPlaceholder(array))
+	converted := b.Shown(convert(b.elementPlaceholder(array)))
 	inner, from := b.orJSONNull(b.elementJSON(converted)), array.Declared
 	f := functions.Limited(functions.OneString, tString, sql.Always(arrayDeclared(converted)), func(v, _, _ value.Value) (value.Value, sql.Problem) {
 		var elements []string
@@ -179,7 +179,7 @@ func (b *builder) quantifiedOver(symbol string, left, right *sql.Expr, all bool)
 	if !left.IsConst() {
 		operand = b.placeholder(1, left.Type, left.Declared)
 	}
-	inner, from := b.binary(symbol, operand, b.elementPlaceholder(array)), array.Declared
+	inner, from := b.Shown(b.binary(symbol, operand, b.elementPlaceholder(array))), array.Declared
 	f := functions.Limited(takes(tAny, tAny), tBool, nil, func(v, elements, _ value.Value) (value.Value, sql.Problem) {
 		if elements.IsNull() {
 			return value.Null, sql.NoProblem

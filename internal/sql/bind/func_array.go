@@ -152,6 +152,8 @@ func (b *builder) searching(name string, f sql.Function, args []*sql.Expr,
 	switch {
 	case inQuoted && b.hasQuotedTime(array):
 		respell = functions.InstantText.Eval
+	case wanted.Type == tTime && b.cutsElements(array, wanted):
+		name, respell = name+"_shown", shownTime
 	case wanted.Type == tTime:
 		respell = functions.StringAsTime.Eval
 	}

@@ -60,6 +60,19 @@ func cutTime(e *sql.Expr) sql.Expr {
 	return sql.Expr{Op: sql.OpCall, Name: sql.ToMicrosecond, Type: tTime, Declared: e.Declared, Fn: functions.ToMicrosecond, Args: []*sql.Expr{e}}
 }
 
+// cutsElements reports whether an array's elements are compared with a time as they are shown. A constant with finer digits rules that out.
+func (b *builder) cutsElements(array, time *sql.Expr) bool {
+	return b.options.Has(sql.MicrosecondTimes) && !array.IsConst() && (!time.IsConst() || ShownSpan(b.options, time.Value.Nanos()) > 1)
+}
+
+// shownTime reads a value as a time, and cuts it.
+func shownTime(v, _, _ value.Value) value.Value {
+	if v = functions.StringAsTime.Eval(v, value.Null, value.Null); v.IsNull() {
+		return v
+	}
+	return functions.ToMicrosecond.Eval(v, value.Null, value.Null)
+}
+
 // isSourceOfTimes reports whether e is an event's time, or makes a time of something else.
 func isSourceOfTimes(e *sql.Expr) bool {
 	return mayHideDigits(e) && !slices.ContainsFunc(e.Args, func(arg *sql.Expr) bool { return arg.Type == tTime && !arg.IsConst() })
