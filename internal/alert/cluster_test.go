@@ -194,11 +194,17 @@ func (q simQueries) Query(ctx context.Context, tenant query.Tenant, request quer
 	if err := cmp.Or(q.node.hangWhile(&q.node.queriesHang), q.node.hangWhile(&q.node.logHangs)); err != nil {
 		return nil, err
 	}
-	if _, err := q.node.Committed(ctx, 0); err != nil {
+	position, err := q.node.Committed(ctx, 0)
+	if err != nil {
 		return nil, err
 	}
 	if events := q.node.cluster.events.Load(); events != nil {
-		return events.answer(request), nil
+		if events.isFailing.Load() {
+			return nil, log.ErrUnavailable
+		}
+		answer := events.answer(request)
+		answer.Positions = map[logtypes.Shard]logtypes.Position{0: position}
+		return answer, nil
 	}
 	return q.node.cluster.firing.Load().Query(ctx, tenant, request)
 }

@@ -1,8 +1,6 @@
 package alert
 
 import (
-	"cmp"
-	"errors"
 	"math"
 	"time"
 
@@ -21,8 +19,6 @@ const maxSlack = time.Second
 // watchdogTakes is how long after a rule has become unknown an ingest node has recorded that.
 const watchdogTakes = 7 * time.Second
 
-var errReplacedInGap = errors.New("the rule was not evaluated in time, and its dataset has been replaced")
-
 // A reach is zero for a rule that has no window as long as its period.
 type reach struct {
 	// until is the reach itself. stride is how far that would be from the answer's now(), had the answer been on time.
@@ -30,15 +26,14 @@ type reach struct {
 	stride time.Duration
 	// now and read are the answer's, as reachOf takes them.
 	now, read logtypes.Time
-	// generations adds up those of the datasets, in the last answer that was on time. It is zero if there was none.
-	generations uint64
+	// onTime has the positions of the last answer that was for no gap, if there was one.
+	onTime []rules.ShardPosition
 }
 
 // reachOf takes an answer for some now(), which has all that was saved by some time.
 func (s *schedule) reachOf(answer *query.Answer, now, read logtypes.Time) reach {
 	r := reach{until: math.MaxInt64, stride: math.MaxInt64, now: now, read: read}
 	for _, w := range answer.Windows {
-		r.generations += w.Generation
 		for _, times := range w.Ranges {
 			start, end := logtypes.Time(times.Min), logtypes.Time(times.Max)
 			width, back := time.Duration(min(end, now)-start).Round(time.Millisecond), time.Duration(now-start)
@@ -77,17 +72,6 @@ func (r *reach) clearOf(s *schedule, o outage, now, covered logtypes.Time) (_ lo
 	}
 	isTried := r.now >= o.From && s.heldBy(o, r.read) == nil && r.read > o.Until
 	return min(now, max(o.From, r.now, covered)), !isTried && covered <= max(r.now, o.From.Add(intakeLasts))
-}
-
-// passReplaced takes a gap's answer on a dataset that may have been replaced since its now(). That has neither the old events nor
-// the new ones, so it ends no alert. If it would begin one, there is no telling whether the rule would have at the time.
-func (r *runner) passReplaced(rule *rules.Rule, s *schedule, answer *wholeAnswer) error {
-	for _, a := range answer.alerts {
-		if _, known := rules.FindAlert(rule.Alerts, a.Labels); !known {
-			return cmp.Or(r.recordUnknown(rule, s, errReplacedInGap), errSuperseded)
-		}
-	}
-	return r.noteGap(s, &answer.reach)
 }
 
 // coveredUntil returns the now() of the last answer that the log or another evaluator vouches for, at some time. It needs r.mu.

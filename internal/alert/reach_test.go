@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -26,9 +27,16 @@ type simEvents struct {
 	queries int
 	widest  time.Duration
 	nows    []time.Time
-	// generation counts the replacements. While isAbsence is set, the answer is the host "none" if the window is empty, and else nothing.
-	generation uint64
-	isAbsence  bool
+	// gapNow is that of the last gap. An answer for it that has later events only checks the gap's, so widest leaves it out.
+	gapNow time.Time
+	// While isFailing is set, there is no answer.
+	isFailing atomic.Bool
+	// While isAbsence is set, the answer is the host "none" if the window is empty, and else nothing.
+	isAbsence bool
+	// endsAtNow stands for a rule that gives its window an end.
+	endsAtNow bool
+	// The answer is empty unless the window has more events than above.
+	above int
 }
 
 type simEvent struct {
@@ -46,16 +54,25 @@ func (e *simEvents) answer(request query.Request) *query.Answer {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	times := sql.Range{Min: request.Now.Add(-e.window).UnixNano() + 1, Max: math.MaxInt64}
-	if request.UntilNow {
+	if request.UntilNow || e.endsAtNow {
 		times.Max = request.Now.UnixNano()
 	}
+	isCheck := !request.UntilNow && request.Now.Equal(e.gapNow)
+	if request.UntilNow {
+		e.gapNow = request.Now
+	}
 	found := slices.DeleteFunc(slices.Clone(e.saved), func(event simEvent) bool { return !times.Contains(event.time.UnixNano()) })
-	answer := &query.Answer{Columns: []query.Column{{Name: "host"}}, Windows: map[string]query.Window{"d": {Ranges: []sql.Range{times}, Generation: e.generation}}}
+	answer := &query.Answer{Columns: []query.Column{{Name: "host"}}, Windows: map[string]query.Window{"d": {Ranges: []sql.Range{times}}}}
 	for i, event := range found {
 		if i == 0 || event.host != found[i-1].host {
 			answer.Rows = append(answer.Rows, []value.Value{value.String(event.host)})
 		}
-		e.widest = max(e.widest, event.time.Sub(found[0].time))
+		if !isCheck {
+			e.widest = max(e.widest, event.time.Sub(found[0].time))
+		}
+	}
+	if len(found) <= e.above {
+		answer.Rows = nil
 	}
 	if e.isAbsence {
 		answer.Rows = [][]value.Value{{value.String("none")}}[min(len(found), 1):]
@@ -157,7 +174,7 @@ func TestAGapsEvaluationDoesNotTakeAReplacedDatasetForEmpty(t *testing.T) {
 				c.running.Go(func() {
 					for running := true; running; running = beat.Sleep(c.t.Context(), time.Second) {
 						events.mu.Lock()
-						events.saved, events.generation, events.isAbsence = []simEvent{{time.Now(), "a"}}, events.generation+1, isAbsence
+						events.saved, events.isAbsence = []simEvent{{time.Now(), "a"}}, isAbsence
 						events.mu.Unlock()
 					}
 				})

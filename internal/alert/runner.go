@@ -446,14 +446,9 @@ func (r *runner) evaluate(rule *rules.Rule, s *schedule, roundsWhenDue uint64) (
 		return nil, r.becomeUnknown(rule, s, err)
 	}
 
-	if answer.isBehind && answer.reach.generations != last.generations {
-		answer.reach.generations = last.generations
-		return nil, r.passReplaced(rule, s, answer)
-	}
-
-	answer.checked = time.Now()
+	answer.checked, answer.reach.onTime = time.Now(), answer.positions
 	if answer.isBehind {
-		answer.checked = e.clock.monotonic(now)
+		answer.checked, answer.reach.onTime = e.clock.monotonic(now), last.onTime
 	}
 	peers = r.directory.peerStatus()
 	r.mu.Lock()
@@ -475,6 +470,14 @@ func (r *runner) evaluate(rule *rules.Rule, s *schedule, roundsWhenDue uint64) (
 	record := r.newRecord(rule, s, now, time.Duration(read-now)+timeout)
 	record.Positions, record.MaxBytes = answer.positions, uint64(tenant.Limits.Get(quota.AlertStateBytes))
 	record.Set, record.Gone = Transition(rule.Alerts, answer.alerts, now, s.hold, restart)
+	if answer.isBehind {
+		switch err := (gapChanges{r, rule, s, tenant, round, read}).check(answer, record); {
+		case errors.Is(err, errGapInDoubt):
+			return nil, cmp.Or(r.recordUnknown(rule, s, err), errSuperseded)
+		case err != nil:
+			return nil, err
+		}
+	}
 	record.Set, record.Kept = withReleased(record.Set, rule, answer, silences), answer.kept
 	lacksStart := func(a rules.Alert) bool { return a.Firing && a.Start == 0 } // it fired at version 3
 	if len(record.Set)+len(record.Gone) == 0 && rule.Error == "" && !slices.ContainsFunc(rule.Alerts, lacksStart) && !slices.ContainsFunc(rule.Alerts, answer.changesLapse) {

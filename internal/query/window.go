@@ -22,8 +22,6 @@ type Window struct {
 	Retention time.Duration
 	// ExpiredBefore is the latest time before which some shard's events have expired, or zero if none have.
 	ExpiredBefore time.Time
-	// Generation grows when the dataset's events are replaced.
-	Generation uint64
 }
 
 // ReachesExpired reports whether the answer may lack events of the window because they have expired.
@@ -47,7 +45,6 @@ func windowsOf(plan *sql.Plan, reply *leaf.Reply) map[string]Window {
 		w.Ranges = append(w.Ranges, sql.Range{Min: max(from, start), Max: plan.Range.Max})
 	}
 	for _, r := range reply.Read {
-		w.Generation = max(w.Generation, r.Generations.First)
 		if before := r.Expiry.Before.Std(); bounded && r.Expiry.Position != 0 && before.After(w.ExpiredBefore) {
 			w.ExpiredBefore = before
 		}

@@ -54,8 +54,8 @@ The open ones that have no page are in [the known issues](../../README.md#known-
 | [PUB6](pub6-an-annotation-quoted-the-rules-label.md) | An annotation quoted the rule's label in place of the series' | wrong answer | fixed |
 | [PUB7, PUB8, EXT6](pub7-pub8-templates-differed-from-prometheus.md) | Templates were refused or rewritten where Prometheus runs them | wrong answer | fixed |
 | [BUF1](buf1-two-requests-shared-a-buffer.md) | Two requests could share the buffer for their bodies | wrong answer | fixed, but for a 400 to some late resends |
-| [LST1](lst1-a-time-misses-itself-in-an-array.md) | On the PostgreSQL port, a time misses itself in `ARRAY(SELECT …)` | wrong answer | open |
-| [LST2, LST3, LST4](lst2-lst4-a-gap-is-evaluated-on-rows-that-never-were.md) | A gap is evaluated on a set of rows that no moment had | wrong answer | open |
+| [LST1](lst1-a-time-misses-itself-in-an-array.md) | On the PostgreSQL port, a time misses itself in `ARRAY(SELECT …)` | wrong answer | fixed |
+| [LST2, LST3, LST4](lst2-lst4-a-gap-is-evaluated-on-rows-that-never-were.md) | A gap is evaluated on a set of rows that no moment had | wrong answer | fixed |
 | [PUB9](pub9-pair-of-prometheus-servers.md) | Two Prometheus servers that write one series give a wrong rate | wrong answer | a limit (model-reviewed) |
 | [RES1](res1-a-surviving-batch-was-told-to-come-again.md) | After a rollback, a batch that survived got 409, and the manual's next step counted it twice | wrong answer | fixed |
 | [RES8](res8-a-loss-undid-finalize.md) | An accepted loss could undo `finalize`, and documents with ids then counted twice | wrong answer | fixed |
@@ -65,7 +65,7 @@ The open ones that have no page are in [the known issues](../../README.md#known-
 | [USR7](usr7-metadata-counted-as-bad.md) | Prometheus's metadata counted as bad batches | wrong answer | fixed |
 | [VAL3](val3-a-restart-forgot-an-outage-of-writes.md) | A restart made rules forget an outage of writes | wrong answer | fixed |
 | [VAL4](val4-an-upgrade-took-rules-back-in-time.md) | An upgrade took rules in PromQL 15 s back in time | wrong answer | fixed, but for a `PUT` that raises the offset |
-| [VAL5](val5-a-late-evaluation-saw-a-replaced-table-empty.md) | A late evaluation saw a replaced dataset as empty | wrong answer | fixed, but for LST2 |
+| [VAL5](val5-a-late-evaluation-saw-a-replaced-table-empty.md) | A late evaluation saw a replaced dataset as empty | wrong answer | fixed |
 | [VAL6](val6-a-rule-was-evaluated-as-of-an-outage.md) | After a hold, a rule was evaluated as of the outage | wrong answer | fixed |
 | [VAL7](val7-a-window-under-or-or-having-missed-events.md) | A window under `OR` or in `HAVING` still missed late events | wrong answer | fixed, but for a window on an expression or after a join |
 | [WRI1](wri1-a-raised-limit-doubled-a-request.md) | A request without ids counted twice once a limit was raised | wrong answer | fixed |

@@ -11,3 +11,5 @@
 **Cause.** An evaluation for a gap has an earlier `now()`, but reads today's events. The old rows were gone, and the new ones were later than that.
 
 **Fix.** An answer has its datasets' generations. If a gap's answer has others than the last answer that was on time, it changes no alert. The rule says `unknown` if that answer has a new alert, which may or may not be true, and otherwise goes on.
+
+The check of [LST2 to LST4](lst2-lst4-a-gap-is-evaluated-on-rows-that-never-were.md) has since taken the place of this one.
