@@ -27,7 +27,7 @@ const (
 	burstPath      = "/v1/datasets/burst"
 	burstRetention = time.Hour
 	// The limits.
-	growWithin, freshWithin, leastServed = 40 * time.Second, 5 * time.Second, 0.99
+	growWithin, freshWithin, leastServed, othersSlowerBy = 40 * time.Second, 5 * time.Second, 0.99, 2
 )
 
 // burstWork is the background work that a burst is charged with.
@@ -111,7 +111,7 @@ func (b *burstCommand) Run(ctx context.Context) error {
 	r.calls.Wait()
 	after := meter.Read(ctx)
 
-	r.report(grown)
+	r.report(began, grown)
 	fmt.Printf("%d events in %.0f s cost", r.wide.saved.Load()*(keptRows+1), time.Since(began).Seconds())
 	for i, name := range names {
 		fmt.Printf(" %s=%.0f", burstWork[i], after.Sums[name]-before.Sums[name])
@@ -221,23 +221,36 @@ func (r *burstRun) ask(ctx context.Context, t *burstTenant) error {
 	return err
 }
 
-func (r *burstRun) report(grown time.Duration) {
+func (r *burstRun) report(began time.Time, grown time.Duration) {
 	verdict := map[bool]string{true: "held", false: "MISSED"}
 	fmt.Printf("%-6s %d partitions within %v: %.1f s\n", verdict[grown > 0 && grown <= growWithin], r.Partitions, min(growWithin, r.Duration), grown.Seconds())
 	for _, kind := range []string{"batches", "wide queries", "deletes", "calm batches", "calm queries"} {
-		waits := []time.Duration{0}
-		for _, t := range r.tries[kind] {
-			if t.served {
-				waits = append(waits, t.ended.Sub(t.due))
-			}
-		}
-		slices.Sort(waits)
-		served, all := len(waits)-1, len(r.tries[kind])
+		served, p50, p99 := waitsOf(r.tries[kind])
+		all := len(r.tries[kind])
 		fmt.Printf("%-6s 99%% of %s served: %d of %d, p50 %.2f s, p99 %.2f s\n",
-			verdict[float64(served) >= leastServed*float64(all)], kind, served, all, waits[served/2].Seconds(), waits[served*99/100].Seconds())
+			verdict[float64(served) >= leastServed*float64(all)], kind, served, all, p50.Seconds(), p99.Seconds())
+	}
+	for _, kind := range []string{"calm batches", "calm queries"} {
+		_, _, before := waitsOf(slices.DeleteFunc(slices.Clone(r.tries[kind]), func(t try) bool { return t.due.After(began) }))
+		_, _, during := waitsOf(slices.DeleteFunc(slices.Clone(r.tries[kind]), func(t try) bool { return !t.due.After(began) }))
+		fmt.Printf("%-6s p99 of %s at most doubled: %.3f s before the burst, %.3f s in it\n",
+			verdict[during <= othersSlowerBy*before], kind, before.Seconds(), during.Seconds())
 	}
 	stalest := freshness(r.tries["wide queries"])
 	fmt.Printf("%-6s every event queryable within %v: %.1f s\n", verdict[stalest <= freshWithin], freshWithin, stalest.Seconds())
+}
+
+// waitsOf counts the tries that were served, and returns how long those took.
+func waitsOf(tries []try) (served int, p50, p99 time.Duration) {
+	waits := []time.Duration{0}
+	for _, t := range tries {
+		if t.served {
+			waits = append(waits, t.ended.Sub(t.due))
+		}
+	}
+	slices.Sort(waits)
+	served = len(waits) - 1
+	return served, waits[served/2], waits[served*99/100]
 }
 
 // freshness returns the longest time from when a query was due until it, or a later one, was answered.

@@ -89,6 +89,16 @@ func (w *historyWatcher) Committed(ctx context.Context, shard logtypes.Shard) (l
 	return pos, w.check(shard, pos, err)
 }
 
+func (w *historyWatcher) Poll(ctx context.Context, shards []logtypes.Shard) []logtypes.Position {
+	positions := w.Log.Poll(ctx, shards)
+	for i, pos := range positions {
+		if pos != 0 && w.check(shards[i], pos, nil) != nil {
+			positions[i] = 0
+		}
+	}
+	return positions
+}
+
 func (w *historyWatcher) Inspect(ctx context.Context, shard logtypes.Shard, question []byte) ([]byte, logtypes.Position, error) {
 	answer, pos, err := w.Log.Inspect(ctx, shard, question)
 	return answer, pos, w.check(shard, pos, err)

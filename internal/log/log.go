@@ -103,6 +103,9 @@ type Log interface {
 	// Committed returns a committed position at or above every one that any
 	// call had returned when this one began. A quorum confirms it.
 	Committed(ctx context.Context, shard logtypes.Shard) (logtypes.Position, error)
+	// Poll is Committed for many shards, at a small part of the cost. It does not
+	// retry, and returns zero for each shard that it has not confirmed.
+	Poll(ctx context.Context, shards []logtypes.Shard) []logtypes.Position
 	// Inspect asks the machine a question, at a position as fresh as Committed.
 	Inspect(ctx context.Context, shard logtypes.Shard, question []byte) ([]byte, logtypes.Position, error)
 	// Read returns about maxBytes of committed records above after, or a *GapError.

@@ -69,6 +69,7 @@ func newMetrics(n *Node, registry prometheus.Registerer) *metrics {
 	counter("hedges_won_total", "Second tries that beat the first.", func() int64 { return n.peers.Counts().HedgesWon })
 	counter("failovers_total", "Tries that failed by their node's fault.", func() int64 { return n.peers.Counts().Failovers })
 	counter("rescans_total", "Scans begun again because a block could not be read.", n.leaf.Rescans)
+	counter("polled_shards_total", "Shards whose positions were confirmed together, since their requests had many.", n.leaf.Polled)
 	counter("wide_turns_total", "Shards that took turns to be read, since their requests had many.", n.leaf.WideTurns)
 	counter("unreadable_shards_total", "Times that this node gave a shard up.", n.leaf.Unreadable)
 	m := &metrics{

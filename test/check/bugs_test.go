@@ -36,9 +36,9 @@ const (
 	skippedTicks  = "--faults=delay-and-loss,pause,kill --hold=3s --duration=30s --no-erasure --require=ingest_skipped_ticks_total"
 	fullHost      = "--faults=full-host,kill --then=kill-all --hold=2s --duration=20s --no-erasure"
 	robbedHost    = "--faults=robbed-host,kill --then=kill-all --hold=2s --duration=20s --no-erasure"
-	wideQueries   = "--faults=kill,cut-minority,pause --hold=2s --duration=40s --no-erasure --shards=64 --ease=3 --require=query_wide_turns_total"
+	wideQueries   = "--faults=kill,cut-minority,pause --hold=2s --duration=40s --no-erasure --shards=64 --ease=3 --require=query_polled_shards_total"
 	// widerQueries has failed as "fresh" on five busy cores, which the README's known issues list.
-	widerQueries = "--faults=kill,cut-minority,pause --hold=2s --duration=40s --no-erasure --shards=128 --require=query_wide_turns_total"
+	widerQueries = "--faults=kill,cut-minority,pause --hold=2s --duration=40s --no-erasure --shards=128 --require=query_polled_shards_total"
 	longScrapes  = scrapes + " --duration=30s --long-scrapes --require=ingest_routed_sample_batches_total"
 	// lateResends lasts for several lives of a key.
 	lateResends = "--faults=kill --hold=1s --duration=80s --key-window=12s --also=marks"
@@ -97,12 +97,12 @@ var plantedBugs = []plantedBug{
 	{history.OnePosition, "each of a statement's scans takes a snapshot of its own", "query/composite.go",
 		"moved = moved || seen && earlier != r.Position", "_, _ = earlier, seen\nc.hold = leaf.NewHold(c.hold.Datasets...)", kills},
 	{history.Covers, "a query does not ask the log how far it has got", "query/leaf/snapshots.go",
-		"v.committed(ctx, a.roundShard)", "0, error(nil)", cuts},
+		"v.confirm(ctx, a.shard)", "0, error(nil)", cuts},
 	{history.Forward, "a new sequencer answers provisionally before its seal", "log/core/witness.go",
 		" || s.seal > s.upheld", "", "--faults=kill-sequencer --hold=1s --duration=30s --no-erasure --require=log_client_witnessed_reads_total:prompt"},
 	{history.Forward, "a query node that is cut off answers from what it has", "query/leaf/snapshots.go",
-		"committed, a.err = v.committed(ctx, a.roundShard)\n\t\tif a.err == nil {",
-		"brief, cancel := context.WithTimeout(ctx, retryPause)\ndefer cancel()\nif committed, _ = v.committed(brief, a.roundShard); true {", cuts},
+		"if position, a.err = v.confirm(ctx, a.shard); a.err == nil {",
+		"brief, cancel := context.WithTimeout(ctx, retryPause)\ndefer cancel()\nif position, _ = v.confirm(brief, a.shard); true {", cuts},
 	{history.Deleted, "a compaction's outputs escape the deletes that raced it", "shard/apply_blocks.go",
 		"c.addBlock(d, u, r.Stamp)", "c.addBlock(d, u, c.Position)", "--faults=delay-and-loss --hold=3s --duration=40s"},
 	{history.Names, "a shrunken dataset stops reading shards that still hold blocks", "dataset/settings.go",
@@ -252,6 +252,8 @@ var plantedBugs = []plantedBug{
 	{history.Recovers, "a robbed host never takes its work back", "node/slow.go", "if robbed && own.Stolen >= keptShare {", "if robbed {", robbedHost},
 	{history.Covers, "a shard that takes its turn goes by an earlier round's position", "query/leaf/snapshots.go",
 		"		attempts[i].roundShard = roundShard{round, s}\n", "attempts[i].roundShard = roundShard{round, s}\nif i >= narrowShards {\nattempts[i].round = uint64(time.Now().Unix() / 10)\n}\n", wideQueries},
+	{history.Covers, "a poll stands in for the next", "query/leaf/confirm.go",
+		"	// One that was cut short", "c.mu.Lock()\nlast := c.answer\nc.mu.Unlock()\nif last != nil {\nreturn last\n}\n// One that was cut short", wideQueries},
 	{history.Recovers, "a start drops the copies that it doubts", "blob/volume/scan.go", " || chunksOf(rec.name, object).intact() > 0", " || object.Data == nil", damagedCopies},
 	{history.Restorable, "now() is hours behind in a restored cluster", "node/roles.go", queryClock,
 		"Hurry: n.file.Hurry, Now: func() time.Time { return n.clock.Estimate().Add(-time.Hour * time.Duration(len(n.file.AdminTokenHashes))) }," +

@@ -247,6 +247,17 @@ func (h *Log) Committed(ctx context.Context, shard logtypes.Shard) (logtypes.Pos
 	return pos, h.check(shard, pos, err)
 }
 
+// Poll is as in [log.Log].
+func (h *Log) Poll(ctx context.Context, shards []logtypes.Shard) []logtypes.Position {
+	positions := h.Log.Poll(ctx, shards)
+	for i, pos := range positions {
+		if pos != 0 && h.check(shards[i], pos, nil) != nil {
+			positions[i] = 0
+		}
+	}
+	return positions
+}
+
 // Inspect is as in [log.Log].
 func (h *Log) Inspect(ctx context.Context, shard logtypes.Shard, question []byte) ([]byte, logtypes.Position, error) {
 	answer, pos, err := h.Log.Inspect(ctx, shard, question)

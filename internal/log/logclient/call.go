@@ -134,6 +134,10 @@ func (c *Client) assign(k *call, n *node) {
 	c.lastID++
 	k.ID = c.lastID
 	n.take(k)
+	c.keepConnected(n)
+}
+
+func (c *Client) keepConnected(n *node) {
 	if !n.running {
 		n.running = true
 		c.goroutines.Go(func() { c.run(n) })
@@ -215,6 +219,7 @@ func (c *Client) retryAfter(k *call) time.Duration {
 func (c *Client) onReply(n *node, p *protocol.Reply) {
 	k := n.pending[p.ID]
 	if k == nil {
+		c.onPollReply(n, p)
 		return
 	}
 	n.release(k)

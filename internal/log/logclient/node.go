@@ -44,6 +44,7 @@ type node struct {
 	// exposes a paused node even if every caller gives up before the beats run out.
 	unanswered bool
 	pending    map[uint64]*call
+	debts      []*debt
 	follows    int      // how many of pending are subscriptions
 	watch      *watch   // nil while there is no connection
 	silence    *silence // nil unless it is silent
@@ -138,6 +139,7 @@ func (c *Client) run(n *node) {
 func (c *Client) fail(n *node, connected bool, err error) {
 	n.down, n.frames, n.watch = true, nil, nil
 	n.endSilence()
+	n.forgiveDebts()
 	why := n.addr + ": " + err.Error()
 	for _, k := range n.pending {
 		n.release(k)

@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/log/placement"
 	"github.com/lanternwatch/shardlog/internal/log/protocol"
 )
 
@@ -85,12 +86,7 @@ func (n *node) mayTestify() bool { return n.listed && !n.down }
 // summon asks up to so many more witnesses, and returns how many it has. The caller has the calls sent.
 func (c *Client) summon(q *inquiry, count int) (summoned int) {
 	for ; summoned < count; summoned++ {
-		var best *node
-		for _, n := range c.witnesses[q.read.Shard] {
-			if n.mayTestify() && !slices.Contains(q.asked, n) && (best == nil || n.isBetterWitnessThan(best, q.began)) {
-				best = n
-			}
-		}
+		best := bestWitness(c.witnesses[q.read.Shard], q.asked, q.began)
 		if best == nil {
 			break
 		}
@@ -101,12 +97,26 @@ func (c *Client) summon(q *inquiry, count int) (summoned int) {
 	return summoned
 }
 
+// bestWitness returns nil if none is left to ask.
+func bestWitness(known, asked []*node, now time.Time) (best *node) {
+	for _, n := range known {
+		if n.mayTestify() && !slices.Contains(asked, n) && (best == nil || n.isBetterWitnessThan(best, now)) {
+			best = n
+		}
+	}
+	return best
+}
+
 // isBetterWitnessThan prefers a node that has not been late, and then one for which a frame is waiting anyway.
 func (n *node) isBetterWitnessThan(other *node, now time.Time) bool {
-	if now.Sub(n.lateAt) < shunLateFor || now.Sub(other.lateAt) < shunLateFor {
+	if n.wasLate(now) || other.wasLate(now) {
 		return n.lateAt.Before(other.lateAt)
 	}
 	return len(n.frames) > len(other.frames)
+}
+
+func (n *node) wasLate(now time.Time) bool {
+	return !n.lateAt.IsZero() && now.Sub(n.lateAt) < shunLateFor
 }
 
 // flush has the calls to the witnesses sent. q may be nil.
@@ -151,11 +161,9 @@ func (c *Client) onTestimony(k *call, n *node, p *protocol.Reply) {
 
 // onAssertion is called once a read has its provisional reply.
 func (c *Client) onAssertion(k *call) {
-	q, known := k.inquiry, c.witnesses[k.Shard][:0]
-	for _, id := range k.reply.Assertion.Witnesses() {
-		known = append(known, c.node(id))
-	}
-	c.witnesses[k.Shard], q.asserted = known, true
+	q := k.inquiry
+	q.asserted = true
+	c.noteWitnesses(k.Shard, &k.reply.Assertion)
 	c.reached(k.Shard, k.reply.Position) // so that its records are on their way meanwhile
 	took := time.Since(q.began)
 	if len(q.asked) == 0 { // as a witness is only now asked
@@ -165,6 +173,18 @@ func (c *Client) onAssertion(k *call) {
 	if !q.isOver() {
 		q.timer = time.AfterFunc(max(took, leastLate), func() { c.onLate(q, took) })
 	}
+}
+
+func (c *Client) noteWitnesses(shard logtypes.Shard, a *protocol.Assertion) {
+	known := c.witnesses[shard]
+	if slices.EqualFunc(known, a.Witnesses(), func(n *node, id placement.NodeID) bool { return n.id == id }) {
+		return
+	}
+	known = known[:0]
+	for _, id := range a.Witnesses() {
+		known = append(known, c.node(id))
+	}
+	c.witnesses[shard] = known
 }
 
 // weigh ends an inquiry, or sees to it that enough witnesses are still to be heard.

@@ -140,6 +140,11 @@ func (l *Log) Committed(ctx context.Context, shard logtypes.Shard) (pos logtypes
 	return pos, err
 }
 
+// Poll implements log.Log. It confirms nothing, so that a test sees every read as a call of Committed.
+func (l *Log) Poll(_ context.Context, shards []logtypes.Shard) []logtypes.Position {
+	return make([]logtypes.Position, len(shards))
+}
+
 // Inspect implements log.Log.
 func (l *Log) Inspect(ctx context.Context, shard logtypes.Shard, question []byte) (answer []byte, pos logtypes.Position, err error) {
 	err = l.do(ctx, Call{Method: "Inspect", Shard: shard}, func(s *shardLog) (err error) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/wire"
 )
 
 // Each request asks the logs of all its shards where they end. When those are slow, requests overlap, and their
@@ -17,16 +18,16 @@ const (
 	slowQuestion     = 50 * time.Millisecond
 )
 
-// confirmations are the questions to one log, which are numbered from 1.
-type confirmations struct {
+// confirmations are the questions to one log, or to one list of logs. They are numbered from 1.
+type confirmations[Answer any] struct {
 	mu      sync.Mutex
 	running int
 	// asked is the last that has begun, and lastEnded says that it is over.
 	asked     uint64
 	lastEnded bool
-	// answered is the last to begin of those that succeeded, and position its answer.
+	// answered is the last to begin of those that succeeded, and answer is what it got.
 	answered uint64
-	position logtypes.Position
+	answer   Answer
 	// slowFrom is when the log counts as slow, unless it answers quickly before then.
 	slowFrom time.Time
 	ended    chan struct{} // if anyone waits: closed when any is over
@@ -36,21 +37,41 @@ type confirmations struct {
 func (l *Leaf) confirm(ctx context.Context, s logtypes.Shard) (logtypes.Position, error) {
 	entry, known := l.confirmations.Load(s)
 	if !known {
-		entry, _ = l.confirmations.LoadOrStore(s, new(confirmations))
+		entry, _ = l.confirmations.LoadOrStore(s, new(confirmations[logtypes.Position]))
 	}
-	c := entry.(*confirmations)
-	number, position, err := c.await(ctx)
+	return entry.(*confirmations[logtypes.Position]).ask(ctx, func() (logtypes.Position, error) { return l.cfg.Log.Committed(ctx, s) })
+}
+
+// poll is confirm for many shards. The result, which is shared, is as from log.Log.Poll, or else empty.
+func (l *Leaf) poll(ctx context.Context, shards []logtypes.Shard) []logtypes.Position {
+	key := make([]byte, 0, 2*len(shards))
+	for _, s := range shards {
+		key = wire.AppendUvarint(key, s)
+	}
+	c, known := l.polls.Get(string(key))
+	if !known {
+		c = new(confirmations[[]logtypes.Position])
+		l.polls.Put(string(key), c, len(shards))
+	}
+	// One that was cut short is not shared, since others may have more time.
+	positions, _ := c.ask(ctx, func() ([]logtypes.Position, error) { return l.cfg.Log.Poll(ctx, shards), ctx.Err() })
+	return positions
+}
+
+// ask returns the answer to a question that began after the call: this one, or another caller's.
+func (c *confirmations[Answer]) ask(ctx context.Context, question func() (Answer, error)) (Answer, error) {
+	number, answer, err := c.await(ctx)
 	if number == 0 {
-		return position, err
+		return answer, err
 	}
 	began := time.Now()
-	position, err = l.cfg.Log.Committed(ctx, s)
-	c.end(number, began, position, err)
-	return position, err
+	answer, err = question()
+	c.end(number, began, answer, err)
+	return answer, err
 }
 
 // await returns the number of a question that the caller must ask and end, or else zero and the outcome.
-func (c *confirmations) await(ctx context.Context) (number uint64, _ logtypes.Position, _ error) {
+func (c *confirmations[Answer]) await(ctx context.Context) (number uint64, none Answer, _ error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for stale := c.asked; c.answered <= stale; {
@@ -60,7 +81,7 @@ func (c *confirmations) await(ctx context.Context) (number uint64, _ logtypes.Po
 		}
 		if coming := c.asked > stale && !c.lastEnded; !coming && (c.running < maxSlowQuestions || now.Before(c.slowFrom)) {
 			c.running, c.asked, c.lastEnded = c.running+1, c.asked+1, false
-			return c.asked, 0, nil
+			return c.asked, none, nil
 		}
 		if c.ended == nil {
 			c.ended = make(chan struct{})
@@ -73,18 +94,18 @@ func (c *confirmations) await(ctx context.Context) (number uint64, _ logtypes.Po
 		}
 		c.mu.Lock()
 		if ctx.Err() != nil {
-			return 0, 0, ctx.Err()
+			return 0, none, ctx.Err()
 		}
 	}
-	return 0, c.position, nil
+	return 0, c.answer, nil
 }
 
-func (c *confirmations) end(number uint64, began time.Time, position logtypes.Position, err error) {
+func (c *confirmations[Answer]) end(number uint64, began time.Time, answer Answer, err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.running, c.lastEnded = c.running-1, c.lastEnded || number == c.asked
 	if err == nil && number > c.answered {
-		c.answered, c.position = number, position
+		c.answered, c.answer = number, answer
 	}
 	if now := time.Now(); err == nil && now.Sub(began) < slowQuestion {
 		c.slowFrom = now.Add(slowQuestion)

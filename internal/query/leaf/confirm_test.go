@@ -52,7 +52,7 @@ func TestRequestsShareQuestionsToASlowLogAndStayFresh(t *testing.T) {
 					ctx, cancel := context.WithTimeout(t.Context(), timeout)
 					defer cancel()
 					acknowledged := logtypes.Position(logs.end.Add(1))
-					got, err := l.committed(ctx, roundShard{})
+					got, err := l.confirm(ctx, 0)
 					if err == nil && got < acknowledged || err != nil && timeout > c.longest {
 						t.Errorf("after %d was acknowledged it got %d, %v", acknowledged, got, err)
 					}

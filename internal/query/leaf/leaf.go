@@ -62,10 +62,11 @@ type Leaf struct {
 	complain rate.Sometimes
 
 	rescans, unreadable atomic.Int64
-	wideTurns           atomic.Int64
+	wideTurns, polled   atomic.Int64
 	holds               holds
 	confirmed           *memo.Map[roundShard, logtypes.Position]
-	confirmations       sync.Map // of *confirmations, by shard
+	confirmations       sync.Map                                               // of *confirmations, by shard
+	polls               *memo.Map[string, *confirmations[[]logtypes.Position]] // by the list of shards
 	wide                limit.Places
 
 	mu sync.Mutex
@@ -78,6 +79,7 @@ func New(cfg Config, logger *slog.Logger) *Leaf {
 	return &Leaf{
 		cfg: cfg, logger: logger, complain: rate.Sometimes{Interval: time.Second}, asked: map[logtypes.Shard]time.Time{},
 		confirmed: memo.New[roundShard, logtypes.Position](maxConfirmed), wide: limit.NewPlaces(wideAttempts, widePlaceLasts),
+		polls: memo.New[string, *confirmations[[]logtypes.Position]](maxPolled),
 	}
 }
 
@@ -86,6 +88,9 @@ func (l *Leaf) Rescans() int64 { return l.rescans.Load() }
 
 // WideTurns counts the shards that have taken turns, since their requests had many.
 func (l *Leaf) WideTurns() int64 { return l.wideTurns.Load() }
+
+// Polled counts the shards whose positions came from a poll.
+func (l *Leaf) Polled() int64 { return l.polled.Load() }
 
 // Unreadable counts the shards that replies have listed as failed.
 func (l *Leaf) Unreadable() int64 { return l.unreadable.Load() }

@@ -18,10 +18,11 @@ import (
 // retryPause spaces the tries at a log that refuses at once.
 const retryPause = 50 * time.Millisecond
 
-// maxConfirmed bounds the positions that are kept for rounds.
-const maxConfirmed = 1 << 14
+// maxConfirmed bounds the positions that are kept for rounds, and maxPolled those of the latest polls.
+const maxConfirmed, maxPolled = 1 << 14, 1 << 17
 
-// A request's first narrowShards are asked for at once. All requests' further ones take turns, wideAttempts at a time.
+// A request for more than narrowShards polls the logs, and takes its snapshots in one goroutine: see takeTogether.
+// Of the shards that are then left, it asks for narrowShards at once. All requests' further ones take turns, wideAttempts at a time.
 // Otherwise a few queries over thousands of shards would put seconds of calls ahead of every other tenant's one.
 const (
 	narrowShards, wideAttempts = 16, 256
@@ -36,6 +37,9 @@ type roundShard struct {
 // attempt is the wait for one shard's snapshot.
 type attempt struct {
 	roundShard
+	// committed is the log's answer, once isConfirmed is set.
+	committed   logtypes.Position
+	isConfirmed bool
 	// replaying is set from when the log has answered until the wait ends.
 	replaying atomic.Bool
 	replayed  logtypes.Position // as last seen by the watcher
@@ -46,8 +50,82 @@ type attempt struct {
 	err      error
 }
 
-// snapshots takes a fresh snapshot of each shard, or fails it. Many are asked for
-// at once, so that they share the log's frames.
+// snapshots takes a fresh snapshot of each shard, or fails it.
+func (v *visit) snapshots(ctx context.Context, shards []logtypes.Shard, round uint64) ([]scan.Snapshot, error) {
+	v.Follow(shards)
+	attempts := make([]attempt, len(shards))
+	for i, s := range shards {
+		attempts[i].roundShard = roundShard{round, s}
+		v.recall(&attempts[i])
+	}
+	var idle time.Duration
+	if len(attempts) > narrowShards {
+		idle = v.takeTogether(ctx, attempts)
+	}
+	var left []*attempt
+	for i := range attempts {
+		if attempts[i].snapshot == nil {
+			left = append(left, &attempts[i])
+		}
+	}
+	v.takeEach(ctx, left, idle)
+
+	snapshots := make([]scan.Snapshot, 0, len(shards))
+	v.held = slices.Grow(v.held, len(shards))
+	for i := range attempts {
+		switch a := &attempts[i]; {
+		case a.err == nil:
+			v.held = append(v.held, a.snapshot)
+			snapshots = append(snapshots, scan.SnapshotOf(a.shard, a.snapshot))
+		case ctx.Err() == nil:
+			v.fail(a.shard, a.err)
+		}
+	}
+	v.noteHome(snapshots)
+	return snapshots, context.Cause(ctx)
+}
+
+// recall fills in what is fresh for a request because it was learnt after its statement or its round began.
+func (v *visit) recall(a *attempt) {
+	a.snapshot = v.holds.get(v.req, a.shard)
+	if a.round != 0 {
+		a.committed, a.isConfirmed = v.confirmed.Get(a.roundShard)
+	}
+}
+
+// takeTogether takes the snapshots that can be had without trouble, and returns how long it has waited for some log in vain.
+func (v *visit) takeTogether(ctx context.Context, attempts []attempt) (idle time.Duration) {
+	shards, asking := make([]logtypes.Shard, 0, len(attempts)), make([]*attempt, 0, len(attempts))
+	for i := range attempts {
+		if a := &attempts[i]; a.snapshot == nil && !a.isConfirmed {
+			shards, asking = append(shards, a.shard), append(asking, a)
+		}
+	}
+	polling, cancel := context.WithTimeout(ctx, v.req.ReadTimeout/2)
+	defer cancel()
+	var polled int64
+	for i, position := range v.poll(polling, shards) {
+		if position != 0 {
+			v.noteCommitted(asking[i], position)
+			polled++
+		}
+	}
+	v.polled.Add(polled)
+	if polling.Err() != nil {
+		idle = v.req.ReadTimeout / 2
+	}
+	// The poll has sent for the records of all that are behind, so the wait for one is the wait for all.
+	replaying, cancel := context.WithTimeout(ctx, v.req.ReadTimeout/8)
+	defer cancel()
+	for i := range attempts {
+		if a := &attempts[i]; a.snapshot == nil && a.isConfirmed {
+			v.takeCommitted(replaying, a)
+		}
+	}
+	return idle
+}
+
+// takeEach has each attempt made in a goroutine of its own, so that they share the log's frames. They have been idle for so long.
 //
 // The timeout runs from the last sign of progress. A node with thousands of shards
 // to load, or a long log to replay, is slow but need not refuse. Nor need one that
@@ -56,23 +134,22 @@ type attempt struct {
 // query's own deadline is near, since naming the shard then tells more than a timeout would.
 //
 // Nor may one shard's replay take over half of the query's time, which must leave enough for the scan. It goes on without the query.
-func (v *visit) snapshots(ctx context.Context, shards []logtypes.Shard, round uint64) ([]scan.Snapshot, error) {
-	v.Follow(shards)
+func (v *visit) takeEach(ctx context.Context, attempts []*attempt, idle time.Duration) {
+	if len(attempts) == 0 {
+		return
+	}
 	waiting, giveUp := context.WithCancel(ctx)
 	defer giveUp()
-	attempts, done := make([]attempt, len(shards)), make(chan struct{}, len(shards))
-	for i, s := range shards {
-		attempts[i].roundShard = roundShard{round, s}
-	}
+	done := make(chan struct{}, len(attempts))
 	v.beginEach(waiting, len(attempts), func(i int) {
-		v.take(waiting, &attempts[i])
+		v.take(waiting, attempts[i])
 		done <- struct{}{}
 	})
 	step := max(v.req.ReadTimeout/32, time.Millisecond)
 	watch := time.NewTimer(step)
 	defer watch.Stop()
-	progressed := time.Now()
-	for left, idle := len(shards), time.Duration(0); left > 0; {
+	progressed := time.Now().Add(-idle)
+	for left := len(attempts); left > 0; {
 		select {
 		case <-done:
 			left, idle, progressed = left-1, 0, time.Now()
@@ -88,19 +165,6 @@ func (v *visit) snapshots(ctx context.Context, shards []logtypes.Shard, round ui
 			watch.Reset(step)
 		}
 	}
-
-	snapshots := make([]scan.Snapshot, 0, len(shards))
-	for i := range attempts {
-		switch a := &attempts[i]; {
-		case a.err == nil:
-			v.held = append(v.held, a.snapshot)
-			snapshots = append(snapshots, scan.SnapshotOf(a.shard, a.snapshot))
-		case ctx.Err() == nil:
-			v.fail(a.shard, a.err)
-		}
-	}
-	v.noteHome(snapshots)
-	return snapshots, context.Cause(ctx)
 }
 
 // beginEach has attempt called with each number below count, in the background. Once ctx has ended, the rest wait for no turn.
@@ -133,15 +197,10 @@ func endsWithin(ctx context.Context, d time.Duration) bool {
 // take is where freshness comes from: the log is asked only after the request
 // has arrived or its round has begun, and the snapshot is at or above its answer.
 func (v *visit) take(ctx context.Context, a *attempt) {
-	// A held snapshot was taken after its statement began, and so is fresh for that.
-	a.snapshot = v.holds.get(v.req, a.shard)
-	if a.snapshot != nil {
-		return
-	}
-	var committed logtypes.Position
-	for {
-		committed, a.err = v.committed(ctx, a.roundShard)
-		if a.err == nil {
+	for !a.isConfirmed {
+		var position logtypes.Position
+		if position, a.err = v.confirm(ctx, a.shard); a.err == nil {
+			v.noteCommitted(a, position)
 			break
 		}
 		select {
@@ -151,29 +210,29 @@ func (v *visit) take(ctx context.Context, a *attempt) {
 		}
 	}
 	a.replaying.Store(true)
-	a.snapshot, a.err = v.cfg.Shards.AtLeast(ctx, a.shard, v.req.Dataset, committed, v.req.Hold.Datasets...)
+	v.takeCommitted(ctx, a)
 	a.replaying.Store(false)
+}
+
+func (l *Leaf) noteCommitted(a *attempt, position logtypes.Position) {
+	a.committed, a.isConfirmed = position, true
+	if a.round != 0 {
+		l.confirmed.Put(a.roundShard, position, 1)
+	}
+}
+
+func (v *visit) takeCommitted(ctx context.Context, a *attempt) {
+	a.snapshot, a.err = v.cfg.Shards.AtLeast(ctx, a.shard, v.req.Dataset, a.committed, v.req.Hold.Datasets...)
 	if a.err == nil && v.req.Hold.IsSet() && slices.Contains(v.req.Hold.Datasets, v.req.Dataset.Name) {
 		v.holds.put(v.req, a.shard, a.snapshot, time.Now().Add(v.HoldLease()))
 	}
 }
 
-func (l *Leaf) committed(ctx context.Context, of roundShard) (logtypes.Position, error) {
-	if position, known := l.confirmed.Get(of); known {
-		return position, nil
-	}
-	position, err := l.confirm(ctx, of.shard)
-	if err == nil && of.round != 0 {
-		l.confirmed.Put(of, position, 1)
-	}
-	return position, err
-}
-
 // replayIsOverdue reports whether the query has waited for some shard's replay for longer than it has left.
-func (v *visit) replayIsOverdue(ctx context.Context, attempts []attempt) bool {
+func (v *visit) replayIsOverdue(ctx context.Context, attempts []*attempt) bool {
 	now, longest := time.Now(), time.Duration(0)
-	for i := range attempts {
-		if a := &attempts[i]; a.replaying.Load() {
+	for _, a := range attempts {
+		if a.replaying.Load() {
 			a.replayingSince = cmp.Or(a.replayingSince, now)
 			longest = max(longest, now.Sub(a.replayingSince))
 		}
@@ -182,9 +241,9 @@ func (v *visit) replayIsOverdue(ctx context.Context, attempts []attempt) bool {
 }
 
 // advancing reports whether any replay that is waited for has reached a higher position.
-func (v *visit) advancing(attempts []attempt) (advanced bool) {
-	for i := range attempts {
-		if a := &attempts[i]; a.replaying.Load() {
+func (v *visit) advancing(attempts []*attempt) (advanced bool) {
+	for _, a := range attempts {
+		if a.replaying.Load() {
 			v.cfg.Shards.Peek(a.shard, func(c *shard.Catalog) {
 				advanced = advanced || c.Position > a.replayed
 				a.replayed = max(a.replayed, c.Position)

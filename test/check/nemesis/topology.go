@@ -191,7 +191,7 @@ var counted = []string{
 	"compaction_sample_blocks_total", "query_repeated_samples_total", "query_reused_steps_total", "query_recalled_series_total",
 	"ingest_lookups_total", "ingest_ticked_batches_total", "ingest_door_refusals_total", "ingest_door_batches_total", "ingest_paced_refusals_total", "shards_moved_total", "query_dictionary_compactions_total", "query_passes_total", "query_spread_chunks_total", "query_restarts_total",
 	"log_client_witnessed_reads_total", "ingest_tombstone_matches_total", "tombstones_stripped_total",
-	"ingest_skipped_ticks_total", "ingest_narrowed_refusals_total", "ingest_routed_sample_batches_total", "query_wide_turns_total", "blob_doubtful_found_total",
+	"ingest_skipped_ticks_total", "ingest_narrowed_refusals_total", "ingest_routed_sample_batches_total", "query_polled_shards_total", "blob_doubtful_found_total",
 	"blob_supplied_fragments_total", "blob_coded_copies_total", "blob_damaged_fragments_total", "blob_client_degraded_reads_total",
 }
 
