@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/compactor/plan"
 	"github.com/lanternwatch/shardlog/internal/engine"
@@ -29,6 +30,8 @@ const (
 	summaryTimeout           = 10 * time.Minute
 	// A job that has failed rests for restAfterSummary, and for at least failureShare times as long as it took.
 	restAfterSummary, failureShare = 10 * time.Second, 10
+	// A long pass over the shards rests passRest times as long as it took.
+	passRest = 7
 	// builderBytes is the memory that a job should have, for which fewer run at once.
 	builderBytes = 128 << 20
 	// maxRemembered bounds the specs that are kept parsed, and the wishes that were declined.
@@ -146,12 +149,17 @@ func (k *keeper) run(ctx context.Context, work *sync.WaitGroup) {
 		case <-ticker.C:
 		case <-k.freed:
 		}
+		passBegan := time.Now()
 		for s, kept := range k.takeDue() {
 			began, look := time.Now(), shardLook{keeper: k, ctx: ctx, work: work}
 			if err := catchPanic(func() error { look.at(s, kept); return nil }); err != nil {
 				k.logger.Error("summaries could not be planned", "shard", s, "error", err)
 			}
 			k.noteLook(s, &look, time.Since(began))
+		}
+		// Each job that ends has all the shards that want its slot looked at again. Thousands of those would take a whole core.
+		if rest := passRest*time.Since(passBegan) - tick; rest > 0 {
+			beat.Sleep(ctx, rest)
 		}
 	}
 }
