@@ -101,7 +101,7 @@ var plantedBugs = []plantedBug{
 	{history.Forward, "a new sequencer answers provisionally before its seal", "log/core/witness.go",
 		" || s.seal > s.upheld", "", "--faults=kill-sequencer --hold=1s --duration=30s --no-erasure --require=log_client_witnessed_reads_total:prompt"},
 	{history.Forward, "a query node that is cut off answers from what it has", "query/leaf/snapshots.go",
-		"if position, a.err = v.confirm(ctx, a.shard); a.err == nil {",
+		"position, a.err = v.confirm(ctx, a.shard)\n\t\tif a.err == nil {",
 		"brief, cancel := context.WithTimeout(ctx, retryPause)\ndefer cancel()\nif position, _ = v.confirm(brief, a.shard); true {", cuts},
 	{history.Deleted, "a compaction's outputs escape the deletes that raced it", "shard/apply_blocks.go",
 		"c.addBlock(d, u, r.Stamp)", "c.addBlock(d, u, c.Position)", "--faults=delay-and-loss --hold=3s --duration=40s"},

@@ -113,3 +113,28 @@ func TestAfterALossAClientKnowsTheEndOfEveryLog(t *testing.T) {
 		}
 	})
 }
+
+func TestAPollConfirmsNothingFromAnotherHistory(t *testing.T) {
+	ctx, logs, both := t.Context(), logtest.New(logtest.NewChain), []logtypes.Shard{0, 1}
+	for _, shard := range both {
+		if _, err := logs.Append(ctx, shard, []byte("record")); err != nil {
+			t.Fatal(err)
+		}
+	}
+	expect := func(l log.Log, first bool) {
+		t.Helper()
+		if got := l.Poll(ctx, both); (got[0] != 0) != first || got[1] == 0 {
+			t.Errorf("got %v", got)
+		}
+	}
+	h := Open(logtest.Polling{Log: logs}, disk.NewFake(rand.New(rand.NewPCG(1, 1))), log.Cluster{ID: "a", Shards: 2}, slog.New(slog.DiscardHandler))
+	watched := log.WatchHistory(logtest.Polling{Log: logs}, 2, func(logtypes.Shard) {})
+	expect(h, true)
+	expect(watched, true)
+	h.Raise(map[logtypes.Shard]uint64{0: 1})
+	expect(h, false)
+	if err := logs.Lose(0, 0); err != nil {
+		t.Fatal(err)
+	}
+	expect(watched, false)
+}

@@ -140,7 +140,7 @@ func (l *Log) Committed(ctx context.Context, shard logtypes.Shard) (pos logtypes
 	return pos, err
 }
 
-// Poll implements log.Log. It confirms nothing, so that a test sees every read as a call of Committed.
+// Poll implements log.Log. It confirms nothing, so that a test sees every read as a call of Committed. See Polling.
 func (l *Log) Poll(_ context.Context, shards []logtypes.Shard) []logtypes.Position {
 	return make([]logtypes.Position, len(shards))
 }
@@ -276,4 +276,18 @@ func (l *Log) Begin(shard logtypes.Shard, start logtypes.Position) {
 	s := l.lock(shard)
 	defer s.mu.Unlock()
 	s.last, s.trimmed = start, start
+}
+
+// Polling is a log whose Poll confirms the shards for which Committed succeeds.
+type Polling struct{ log.Log }
+
+// Poll implements log.Log.
+func (l Polling) Poll(ctx context.Context, shards []logtypes.Shard) []logtypes.Position {
+	positions := make([]logtypes.Position, len(shards))
+	for i, shard := range shards {
+		if pos, err := l.Committed(ctx, shard); err == nil {
+			positions[i] = pos
+		}
+	}
+	return positions
 }

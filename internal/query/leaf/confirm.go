@@ -2,11 +2,11 @@ package leaf
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
-	"github.com/lanternwatch/shardlog/internal/base/wire"
 )
 
 // Each request asks the logs of all its shards where they end. When those are slow, requests overlap, and their
@@ -42,16 +42,27 @@ func (l *Leaf) confirm(ctx context.Context, s logtypes.Shard) (logtypes.Position
 	return entry.(*confirmations[logtypes.Position]).ask(ctx, func() (logtypes.Position, error) { return l.cfg.Log.Committed(ctx, s) })
 }
 
-// poll is confirm for many shards. The result, which is shared, is as from log.Log.Poll, or else empty.
+// polls are the questions to one list of logs.
+type polls struct {
+	shards []logtypes.Shard
+	confirmations[[]logtypes.Position]
+}
+
+type pollKey struct {
+	first  logtypes.Shard
+	shards int
+}
+
+// poll is confirm for many shards, which it keeps. The result, which is shared, is as from log.Log.Poll, or else empty.
 func (l *Leaf) poll(ctx context.Context, shards []logtypes.Shard) []logtypes.Position {
-	key := make([]byte, 0, 2*len(shards))
-	for _, s := range shards {
-		key = wire.AppendUvarint(key, s)
+	if len(shards) == 0 {
+		return nil
 	}
-	c, known := l.polls.Get(string(key))
-	if !known {
-		c = new(confirmations[[]logtypes.Position])
-		l.polls.Put(string(key), c, len(shards))
+	key := pollKey{shards[0], len(shards)}
+	c, known := l.polls.Get(key)
+	if !known || !slices.Equal(c.shards, shards) {
+		c = &polls{shards: shards}
+		l.polls.Put(key, c, len(shards))
 	}
 	// One that was cut short is not shared, since others may have more time.
 	positions, _ := c.ask(ctx, func() ([]logtypes.Position, error) { return l.cfg.Log.Poll(ctx, shards), ctx.Err() })

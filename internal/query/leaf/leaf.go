@@ -65,8 +65,8 @@ type Leaf struct {
 	wideTurns, polled   atomic.Int64
 	holds               holds
 	confirmed           *memo.Map[roundShard, logtypes.Position]
-	confirmations       sync.Map                                               // of *confirmations, by shard
-	polls               *memo.Map[string, *confirmations[[]logtypes.Position]] // by the list of shards
+	confirmations       sync.Map // of *confirmations, by shard
+	polls               *memo.Map[pollKey, *polls]
 	wide                limit.Places
 
 	mu sync.Mutex
@@ -79,7 +79,7 @@ func New(cfg Config, logger *slog.Logger) *Leaf {
 	return &Leaf{
 		cfg: cfg, logger: logger, complain: rate.Sometimes{Interval: time.Second}, asked: map[logtypes.Shard]time.Time{},
 		confirmed: memo.New[roundShard, logtypes.Position](maxConfirmed), wide: limit.NewPlaces(wideAttempts, widePlaceLasts),
-		polls: memo.New[string, *confirmations[[]logtypes.Position]](maxPolled),
+		polls: memo.New[pollKey, *polls](maxPolled),
 	}
 }
 

@@ -199,7 +199,8 @@ func endsWithin(ctx context.Context, d time.Duration) bool {
 func (v *visit) take(ctx context.Context, a *attempt) {
 	for !a.isConfirmed {
 		var position logtypes.Position
-		if position, a.err = v.confirm(ctx, a.shard); a.err == nil {
+		position, a.err = v.confirm(ctx, a.shard)
+		if a.err == nil {
 			v.noteCommitted(a, position)
 			break
 		}
