@@ -224,6 +224,7 @@ type Node struct {
 	costClasses *memo.Map[queryKind, sched.CostClass]
 	unpruned    *memo.Map[queryKind, time.Time]
 	fieldHints  *memo.Map[shard.DatasetID, fieldHints]
+	spaced      *memo.Map[tenantText, *spacedQuery]
 	// splitKinds has when each kind of query last ran out of memory.
 	splitKinds *memo.Map[queryKind, time.Time]
 }
@@ -265,6 +266,7 @@ func New(cfg Config, logger *slog.Logger, registry prometheus.Registerer) (*Node
 		costClasses: memo.New[queryKind, sched.CostClass](maxGuesses),
 		fieldHints:  memo.New[shard.DatasetID, fieldHints](maxGuesses),
 		unpruned:    memo.New[queryKind, time.Time](maxGuesses),
+		spaced:      memo.New[tenantText, *spacedQuery](maxSpacedBytes),
 		splitKinds:  memo.New[queryKind, time.Time](maxGuesses),
 		rowsPerNode: spread.DefaultRowsPerNode, firstInstalmentRows: firstRows,
 	}

@@ -55,7 +55,7 @@ func (n *Node) Query(ctx context.Context, tenant Tenant, req Request) (answer *A
 			if req.Instalments != nil {
 				answer, err = n.queryInInstalments(ctx, tenant, req, readTimeout)
 			} else {
-				answer, err = n.query(ctx, tenant, req, readTimeout)
+				answer, err = n.queryOrShare(ctx, tenant, req, readTimeout)
 			}
 			return err
 		})
