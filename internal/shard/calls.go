@@ -154,11 +154,18 @@ func codeCall(c *codec.Codec, call *Call) {
 	c.Flag(&call.Independent)
 }
 
+func callSection(call *Call) codec.Section {
+	return codec.Optional(tagCall, call.Earliest != 0, func(c *codec.Codec) { codeCall(c, call) })
+}
+
+func seenSection(call *Call) codec.Section {
+	return codec.Optional(tagSeen, call.Seen != 0, func(c *codec.Codec) { codec.Number(c, &call.Seen) })
+}
+
 // callSections are in the order of their tags.
 func callSections(call *Call) []codec.Section {
 	return []codec.Section{
-		codec.Optional(tagCall, call.Earliest != 0, func(c *codec.Codec) { codeCall(c, call) }),
-		codec.Optional(tagSeen, call.Seen != 0, func(c *codec.Codec) { codec.Number(c, &call.Seen) }),
+		callSection(call), seenSection(call),
 		codec.Optional(tagWholeHash, call.Hash != idempotency.CallHash{}, func(c *codec.Codec) { c.Raw(call.Hash[:]) }),
 		codec.Optional(tagIdentical, call.Identical != Key{}, func(c *codec.Codec) {
 			c.Raw(call.Identical[:])

@@ -39,6 +39,13 @@ func Encode(r Record) []byte {
 
 // Decode reads a record, and refuses one that breaks its type's rules.
 func Decode(b []byte) (Record, error) {
+	if len(b) >= 2 && kind(b[1]) == kindOfDelete {
+		return decodeDelete(b)
+	}
+	return decode(b)
+}
+
+func decode(b []byte) (Record, error) {
 	r, body, err := open[Record](b)
 	if err != nil {
 		return nil, fmt.Errorf("shard record: %w", err)
@@ -124,24 +131,27 @@ func (r *Delete) code(c *codec.Codec) {
 	codec.Signed(c, &r.KeyTime)
 	codec.Signed(c, &r.KeyWindow)
 	codec.Number(c, &r.Origin)
-	c.Sections(codec.ByTag(append(callSections(&r.Call)[:2], // a delete has a key and a hash of its own
+	c.Sections(
 		codec.FlagSection(tagForgetFields, &r.ForgetFields), r.Meaning.section(), callerSection(&r.Caller),
+		callSection(&r.Call), // and no more of it: a delete has a key and a hash of its own
 		codec.Optional(tagDrop, r.DropVersion != 0, func(c *codec.Codec) { codec.Number(c, &r.DropVersion) }),
+		seenSection(&r.Call),
 		codec.Optional(tagLastDrop, r.LastDrop != 0, func(c *codec.Codec) { codec.Number(c, &r.LastDrop) }),
 		codec.FlagSection(tagWholeHash, &r.WholeHash), codec.FlagSection(tagByKey, &r.ByKey),
-		codec.Optional(tagUnlessAfter, r.UnlessAfter != 0, func(c *codec.Codec) { codec.Number(c, &r.UnlessAfter) }), timeSection(tagV1Rollbacks, &r.UnlessResumed),
-		codec.Optional(tagReplacement, r.VoidFrom != 0, func(c *codec.Codec) { codec.Number(c, &r.VoidFrom) }),
-		codec.FlagSection(tagRenewsSpan, &r.RenewsSpan), codec.FlagSection(tagProtection, &r.Protects), r.Epoch.section(),
-		codec.Optional(tagVintage, r.Before != 0, func(c *codec.Codec) {
-			codec.Number(c, &r.Before)
-			codec.Signed(c, &r.Acknowledged)
-		}),
+		codec.Optional(tagUnlessAfter, r.UnlessAfter != 0, func(c *codec.Codec) { codec.Number(c, &r.UnlessAfter) }),
+		timeSection(tagV1Rollbacks, &r.UnlessResumed), codec.FlagSection(tagProtection, &r.Protects),
 		codec.Optional(tagRepeated, len(r.Unmatched) > 0, r.Unmatched.code),
+		codec.FlagSection(tagRenewsSpan, &r.RenewsSpan), r.Epoch.section(),
+		codec.Optional(tagReplacement, r.VoidFrom != 0, func(c *codec.Codec) { codec.Number(c, &r.VoidFrom) }),
 		codec.Optional(tagLineage, r.Repeat, func(c *codec.Codec) {
 			c.Flag(&r.Repeat)
 			codec.Number(c, &r.BeforeHistory)
 		}),
-	))...)
+		codec.Optional(tagVintage, r.Before != 0, func(c *codec.Codec) {
+			codec.Number(c, &r.Before)
+			codec.Signed(c, &r.Acknowledged)
+		}),
+	)
 }
 
 func (m *Meaning) section() codec.Section { return codec.Optional(tagMeaning, m.Dialect != 0, m.code) }
