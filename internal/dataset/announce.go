@@ -56,7 +56,8 @@ func (p SearchPolicy) GapFor(rows uint64) time.Duration {
 //
 // A delete that follows closely on another does not wait. Those of a burst are written
 // at once and then searched for together, where in turn each would have a pass of its own.
-func (c *Client) searchAhead(ctx context.Context, record *shard.Delete, shards []logtypes.Shard, loads []shard.AskDeleteLoad) {
+// The loads are from after the time asked.
+func (c *Client) searchAhead(ctx context.Context, record *shard.Delete, shards []logtypes.Shard, loads []shard.AskDeleteLoad, asked logtypes.Time) {
 	var large []logtypes.Shard
 	var total, latest = uint64(0), logtypes.Time(0)
 	for i, load := range loads {
@@ -69,7 +70,7 @@ func (c *Client) searchAhead(ctx context.Context, record *shard.Delete, shards [
 	if len(large) == 0 || byTimeAlone || total < c.Search.DatasetRows {
 		return
 	}
-	if c.LogTime() < latest.Add(min(c.Search.GapFor(total/uint64(len(large))), maxBurstGap)) {
+	if asked < latest.Add(min(c.Search.GapFor(total/uint64(len(large))), maxBurstGap)) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, min(c.Search.Wait+time.Duration(total)*waitPerRow, c.Search.MaxWait))

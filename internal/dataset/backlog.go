@@ -1,10 +1,10 @@
 package dataset
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
@@ -26,6 +26,8 @@ const (
 	fewDeleteBytes = 32 << 10
 	// crowdedRetry is when a delete that gave way to another should come back.
 	crowdedRetry = 2 * time.Second
+	// mostCopyingTime is the longest that a delete may expect its copies to take, whatever its timeout.
+	mostCopyingTime = 15 * time.Second
 )
 
 // checkBacklog refuses a delete while too many await erasure in any of its shards. From
@@ -33,72 +35,117 @@ const (
 // It returns what each shard said, and how many said nothing.
 //
 // Every shard is asked, since one may hold the deletes of datasets with many homes.
-func (c *Client) checkBacklog(ctx context.Context, id shard.DatasetID, shards []logtypes.Shard, adding *shard.Predicate, limits quota.Limits) (_ []shard.AskDeleteLoad, silent int, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, backlogTimeout)
-	defer cancel()
+func (c *Client) checkBacklog(ctx context.Context, id shard.DatasetID, shards []logtypes.Shard, adding *shard.Predicate, limits quota.Limits) (_ []shard.AskDeleteLoad, silent int, err error) {
 	maxCount, maxBytes := uint64(limits.Get(quota.PendingDeletes)), uint64(limits.Get(quota.PendingDeleteBytes))
 	// Every shard of the dataset keeps the text, and writes it out with each checkpoint.
 	const mostSharing = 32
 	maxBytes /= uint64(min(len(shards), mostSharing))
-	loads := make([]shard.AskDeleteLoad, len(shards))
-	var unanswered atomic.Int64
-	// While a blob node is away, or given-up blocks are kept, no delete can leave the list.
 	blobNodeIsAway := sync.OnceValue(func() bool { return c.isABlobNodeAway(ctx) })
-	erasureWaits := sync.OnceValue(func() bool { return blobNodeIsAway() || c.hasHadLoss(ctx, id) })
-	err := writer.ForEach(shards, func(i int, at logtypes.Shard) error {
+	loads, bytes := make([]shard.AskDeleteLoad, len(shards)), adding.Bytes()
+	var hastenings []hastening
+	for i, found := range c.backlogCanvass(ctx, id, adding.Covers, maxCount, blobNodeIsAway).Run(ctx, c.Client, shards) {
+		if found.Err != nil {
+			silent++
+			continue
+		}
 		q := &loads[i]
-		q.Dataset, q.Covers = id, adding.Covers
-		if _, err := shard.Ask(ctx, c.Log, at, q); err != nil {
-			unanswered.Add(1)
-			return nil
-		}
-		if q.Unerased.Count >= maxCount && erasureWaits() {
-			// Those that wait for nothing else cost only their bytes.
-			again := shard.AskDeleteLoad{Dataset: id, Covers: adding.Covers, WithoutCollected: true}
-			if _, err := shard.Ask(ctx, c.Log, at, &again); err == nil {
-				*q = again
-			}
-		}
+		*q = found.Answer.load
 		tooMany := q.Unerased.Count >= maxCount
 		// One delete is always let in, or a long one could never be.
-		tooLong := q.Unerased.Bytes > 0 && q.Unerased.Bytes+adding.Bytes() > maxBytes
-		// If this fails, the next delete tries again.
+		tooLong := q.Unerased.Bytes > 0 && q.Unerased.Bytes+bytes > maxBytes
 		switch {
 		case q.Waiting.Bytes > 0 && (tooLong || q.Waiting.Bytes >= maxBytes/2):
-			_, _ = c.Append(ctx, at, &shard.Hasten{Dataset: id, WholeTenant: true})
+			hastenings = append(hastenings, hastening{shards[i], shard.Hasten{Dataset: id, WholeTenant: true}})
 		case q.Waiting.Count > 0 && (tooMany || q.Waiting.Count >= maxCount/2):
-			_, _ = c.Append(ctx, at, &shard.Hasten{Dataset: id})
+			hastenings = append(hastenings, hastening{shards[i], shard.Hasten{Dataset: id}})
 		}
 		switch {
+		case (tooMany || tooLong) && err != nil:
 		case tooMany:
-			return backlogged(quota.PendingDeletes, limits)
+			err = backlogged(quota.PendingDeletes, limits)
 		case tooLong && blobNodeIsAway():
-			return backloggedByABlobNode(limits)
+			err = backloggedByABlobNode(limits)
 		case tooLong:
-			return backlogged(quota.PendingDeleteBytes, limits)
-		case i < writer.WideShards || q.Unerased.Bytes > fewDeleteBytes:
-			return c.admitDeleteBesideOthers(ctx, id.Tenant, at, int64(adding.Bytes()))
+			err = backlogged(quota.PendingDeleteBytes, limits)
+		case found.Answer.capacity != nil:
+			fullest, refusal := c.admitDeleteBesideOthers(found.Answer.capacity, int64(bytes))
+			err = cmp.Or(err, refusal)
+			if fullest != 0 {
+				hastenings = append(hastenings, hastening{shards[i], shard.Hasten{Dataset: shard.DatasetID{Tenant: fullest}, WholeTenant: true}})
+			}
 		}
-		return nil
-	})
+	}
+	c.hasten(ctx, hastenings)
 	// A block that can't be read keeps all later deletes pending, and the way out is a delete of its
 	// time. That one must get in, so it may pass the limits, though by no more than as much again.
 	unblocks := slices.ContainsFunc(loads, func(q shard.AskDeleteLoad) bool { return q.Unblocks })
 	farPast := slices.ContainsFunc(loads, func(q shard.AskDeleteLoad) bool {
-		return q.Unerased.Count >= 2*maxCount || q.Unerased.Bytes+adding.Bytes() > 2*maxBytes
+		return q.Unerased.Count >= 2*maxCount || q.Unerased.Bytes+bytes > 2*maxBytes
 	})
 	if unblocks && !farPast {
 		err = nil
 	}
-	return loads, int(unanswered.Load()), err
+	return loads, silent, err
+}
+
+// backlog is what a shard holds of deletes. Its capacity is nil unless that may matter.
+type backlog struct {
+	load     shard.AskDeleteLoad
+	capacity *shard.AskCapacity
+}
+
+func (c *Client) backlogCanvass(ctx context.Context, id shard.DatasetID, covers shard.Interval, maxCount uint64, blobNodeIsAway func() bool) writer.Canvass[backlog] {
+	type topic struct {
+		covers   shard.Interval
+		maxCount uint64
+	}
+	// While a blob node is away, or given-up blocks are kept, no delete can leave the list.
+	erasureWaits := sync.OnceValue(func() bool { return blobNodeIsAway() || c.hasHadLoss(ctx, id) })
+	ask := func(ctx context.Context, at logtypes.Shard) (b backlog, err error) {
+		b.load = shard.AskDeleteLoad{Dataset: id, Covers: covers}
+		if _, err := shard.Ask(ctx, c.Log, at, &b.load); err != nil {
+			return b, err
+		}
+		if b.load.Unerased.Count >= maxCount && erasureWaits() {
+			// Those that wait for nothing else cost only their bytes.
+			again := shard.AskDeleteLoad{Dataset: id, Covers: covers, WithoutCollected: true}
+			if _, err := shard.Ask(ctx, c.Log, at, &again); err == nil {
+				b.load = again
+			}
+		}
+		if c.ShardDeleteBytes != 0 && (c.Layout.Offset(id, at) < writer.WideShards || b.load.Unerased.Bytes > fewDeleteBytes) {
+			b.capacity = shard.Capacity(ctx, c.Log, at, id.Tenant, shard.StockDeletes)
+		}
+		return b, nil
+	}
+	return writer.Canvass[backlog]{Dataset: id, Topic: topic{covers, maxCount}, Patience: backlogTimeout, Ask: ask}
+}
+
+type hastening struct {
+	at     logtypes.Shard
+	record shard.Hasten
+}
+
+// hasten leaves what fails to the next delete.
+func (c *Client) hasten(ctx context.Context, all []hastening) {
+	ctx, cancel := context.WithTimeout(ctx, backlogTimeout)
+	defer cancel()
+	_ = writer.ForEach(all, func(_ int, h hastening) error {
+		_, err := c.Append(ctx, h.at, &h.record)
+		return err
+	})
 }
 
 func (c *Client) hasHadLoss(ctx context.Context, id shard.DatasetID) bool {
+	ctx, cancel := context.WithTimeout(ctx, backlogTimeout)
+	defer cancel()
 	guard, _ := c.GuardOf(ctx, id) // without an answer, all of the deletes count
 	return guard.Round != 0
 }
 
 func (c *Client) isABlobNodeAway(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, backlogTimeout)
+	defer cancel()
 	page, _ := c.Blobs.List(ctx, shard.BlobPrefix, "", 1)
 	return page.Partial
 }
@@ -108,6 +155,18 @@ func (c *Client) isABlobNodeAway(ctx context.Context) bool {
 // their senders' timeouts. So this one gives way to any that has got in since it began, through whichever node.
 // Each refusal is then for a delete that got in, and one that comes alone is never refused, however many shards are down.
 func isCrowded(shards, silent int) bool { return shards >= writer.WideShards && 2*silent > shards }
+
+// checkCopyingTime refuses a delete whose copies would take over half of its time. Once in the home shard it could only time out, and delay the others.
+func (c *Client) checkCopyingTime(ctx context.Context, id shard.DatasetID) error {
+	patience := mostCopyingTime
+	if deadline, ok := ctx.Deadline(); ok {
+		patience = min(patience, time.Until(deadline)/2)
+	}
+	if c.CopyingTime(id) > max(patience, 0) {
+		return apierr.New(apierr.OverLimit, "the dataset's deletes are coming faster than its shards can take them: send this one again shortly, or join conditions with OR").After(crowdedRetry)
+	}
+	return nil
+}
 
 func backlogged(limit quota.Limit, limits quota.Limits) error {
 	return apierr.New(apierr.OverLimit, "too many deletes await erasure for the tenant's limit %s of %d. Their erasure has been brought forward: try again soon",
@@ -122,21 +181,16 @@ func backloggedByABlobNode(limits quota.Limits) error {
 
 // admitDeleteBesideOthers returns a shard.ErrNoCapacity unless a shard and its log node have room for a delete.
 //
-// From half of the shard's bound on, it brings forward the erasure of whichever tenant has the most
-// waiting there. That one may have gone quiet, and would keep the room from the others for a week.
-func (c *Client) admitDeleteBesideOthers(ctx context.Context, tenant shard.TenantID, at logtypes.Shard, bytes int64) error {
-	if c.ShardDeleteBytes == 0 {
-		return nil
-	}
-	capacity := shard.Capacity(ctx, c.Log, at, tenant, shard.StockDeletes)
-	err := capacity.CheckDeletes(bytes, c.ShardDeleteBytes)
+// From half of the shard's bound on, it names the tenant that has the most waiting there, whose erasure
+// must be brought forward. That one may have gone quiet, and would keep the room from the others for a week.
+func (c *Client) admitDeleteBesideOthers(capacity *shard.AskCapacity, bytes int64) (fullest shard.TenantID, err error) {
+	err = capacity.CheckDeletes(bytes, c.ShardDeleteBytes)
 	if err == nil {
 		err = capacity.CheckNode(bytes)
 	}
 	filling := capacity.Deletes.All > c.ShardDeleteBytes/2 && capacity.Deletes.Others > c.ShardDeleteBytes/8
-	if capacity.Fullest != 0 && (err != nil || filling) {
-		// If this fails, the next delete tries again.
-		_, _ = c.Append(ctx, at, &shard.Hasten{Dataset: shard.DatasetID{Tenant: capacity.Fullest}, WholeTenant: true})
+	if err != nil || filling {
+		fullest = capacity.Fullest
 	}
-	return err
+	return fullest, err
 }

@@ -199,6 +199,9 @@ func (c *Client) admitDelete(ctx context.Context, d Deletion, record *shard.Dele
 	if err != nil {
 		return nil, err
 	}
+	if err := c.checkCopyingTime(ctx, record.Dataset); err != nil {
+		return nil, err
+	}
 	checked, err := c.Check(ctx, record.Dataset, d)
 	if err != nil {
 		return nil, err
@@ -217,8 +220,11 @@ func (c *Client) admitDelete(ctx context.Context, d Deletion, record *shard.Dele
 			return nil, err
 		}
 	}
-	adding := record.Predicate(0, 0)
+	adding, asked := record.Predicate(0, 0), c.LogTime()
 	loads, silent, err := c.checkBacklog(ctx, record.Dataset, checked.shards, &adding, d.Limits)
+	if err == nil {
+		err = c.checkCopyingTime(ctx, record.Dataset)
+	}
 	if err != nil {
 		refund()
 		return nil, err
@@ -226,7 +232,7 @@ func (c *Client) admitDelete(ctx context.Context, d Deletion, record *shard.Dele
 	if isCrowded(len(loads), silent) {
 		record.UnlessAfter = checked.at // and it announces no search, which would outlive a refusal
 	} else if !record.Repeat {
-		c.searchAhead(ctx, record, checked.shards, loads)
+		c.searchAhead(ctx, record, checked.shards, loads, asked)
 	}
 	return refund, nil
 }

@@ -1,13 +1,13 @@
 package dataset
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
-	"sync"
 	"unicode/utf8"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
@@ -218,22 +218,30 @@ func editDistance(a, b []rune) int {
 // askFields puts one question to many shards, and joins their answers. It fails
 // unless all of them answer, since any one may be the only one to know a field.
 func (c *Client) askFields(ctx context.Context, shards []logtypes.Shard, question shard.AskFields, into Fields) error {
-	atOnce := writer.FanOut
+	type topic struct {
+		all   bool
+		names string
+	}
+	canvass := writer.Canvass[[]shard.Field]{
+		Dataset: question.Dataset, Topic: topic{question.All, fmt.Sprintf("%q", question.Names)},
+		Ask: func(ctx context.Context, at logtypes.Shard) ([]shard.Field, error) {
+			q := question
+			_, err := shard.Ask(ctx, c.Log, at, &q)
+			return q.Fields, err
+		},
+	}
+	atOnce := max(len(shards), 1)
 	if question.All {
 		atOnce = maxListings
 	}
-	var mu sync.Mutex
 	for some := range slices.Chunk(shards, atOnce) {
-		err := writer.ForEach(some, func(_ int, s logtypes.Shard) error {
-			q := question
-			_, err := shard.Ask(ctx, c.Log, s, &q)
-			mu.Lock()
-			defer mu.Unlock()
-			into.add(q.Fields)
-			return err
-		})
-		if err != nil {
-			return err
+		var failure error
+		for _, found := range canvass.Run(ctx, c.Client, some) {
+			into.add(found.Answer)
+			failure = cmp.Or(failure, found.Err)
+		}
+		if failure != nil {
+			return failure
 		}
 	}
 	return nil

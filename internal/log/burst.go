@@ -1,6 +1,12 @@
 package log
 
-import "context"
+import (
+	"context"
+	"time"
+)
+
+// BurstEvery is the period of the wall clock at whose multiples bursts leave.
+const BurstEvery = 25 * time.Millisecond
 
 type burstKey struct{}
 

@@ -68,6 +68,7 @@ type Client struct {
 	fieldWatch keyWatch
 	callWatch  keyWatch
 	filters    filterCache
+	traffic    traffic
 	// serial numbers the blobs that this client names, from a random start.
 	serial atomic.Uint32
 
@@ -103,6 +104,7 @@ func New(cfg Config) *Client {
 		cfg.OnLookup = func() {}
 	}
 	c := &Client{Config: cfg, started: time.Now(), known: map[shard.DatasetID]*knowledge{}, accounts: map[shard.TenantID]*account{}}
+	c.traffic.of = map[shard.DatasetID]*convoys{}
 	c.followShards()
 	var start [4]byte
 	rand.Read(start[:])

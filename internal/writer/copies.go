@@ -40,7 +40,7 @@ type Bounds = map[logtypes.Shard]uint64
 
 // CopyDelete is FinishDelete for a delete that may have bounds.
 func (c *Client) CopyDelete(ctx context.Context, record shard.Delete, home Result, bounds Bounds) (Positions, error) {
-	positions, err := c.eachCopy(ctx, record, home, func(to logtypes.Shard, record shard.Delete) (logtypes.Position, error) {
+	positions, err := c.eachCopy(ctx, record, home, func(ctx context.Context, to logtypes.Shard, record shard.Delete) (logtypes.Position, error) {
 		record.BeforeHistory = bounds[to]
 		return c.copyDelete(ctx, to, record, home.First != 0)
 	})
@@ -52,7 +52,7 @@ func (c *Client) CopyDelete(ctx context.Context, record shard.Delete, home Resul
 
 // ReceiptOfDelete is FinishDelete, but makes no copy. It returns ErrEarlierEpoch if one is missing.
 func (c *Client) ReceiptOfDelete(ctx context.Context, record shard.Delete, home Result) (Positions, error) {
-	return c.eachCopy(ctx, record, home, func(at logtypes.Shard, record shard.Delete) (logtypes.Position, error) {
+	return c.eachCopy(ctx, record, home, func(ctx context.Context, at logtypes.Shard, record shard.Delete) (logtypes.Position, error) {
 		if first, known, err := c.recall(ctx, at, &record); known || err != nil {
 			return first.Position, err
 		}
@@ -65,7 +65,7 @@ func (c *Client) ReceiptOfDelete(ctx context.Context, record shard.Delete, home 
 }
 
 // eachCopy gives place the copy for each other shard, and gathers the positions. Zero says that the copy is outdated there.
-func (c *Client) eachCopy(ctx context.Context, record shard.Delete, home Result, place func(logtypes.Shard, shard.Delete) (logtypes.Position, error)) (Positions, error) {
+func (c *Client) eachCopy(ctx context.Context, record shard.Delete, home Result, place func(context.Context, logtypes.Shard, shard.Delete) (logtypes.Position, error)) (Positions, error) {
 	if home.Outcome != shard.Applied {
 		return nil, refusal(record.Dataset, home)
 	}
@@ -90,8 +90,8 @@ func (c *Client) eachCopy(ctx context.Context, record shard.Delete, home Result,
 	}
 	positions := make([]logtypes.Position, len(shards))
 	positions[0] = home.Position
-	err := ForEach(shards[1:], func(i int, to logtypes.Shard) (err error) {
-		positions[i+1], err = place(to, record)
+	err := c.sweep(ctx, record.Dataset, shards[1:], func(ctx context.Context, i int, to logtypes.Shard) (err error) {
+		positions[i+1], err = place(ctx, to, record)
 		return err
 	})
 	if err != nil {

@@ -1,13 +1,17 @@
 package logclient
 
-import "time"
+import (
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/log"
+)
 
 // A frame wakes a log node, which then wakes its peers. That costs far more than the calls in it, so calls travel together where they can.
 
 const (
 	// Bursts leave at the multiples of burstEvery on the wall clock. So all clients' records
 	// reach the log nodes together, and share the frames between those and their fsyncs.
-	burstEvery = 25 * time.Millisecond
+	burstEvery = log.BurstEvery
 	// Past promptCalls within clumpLasts, as in a call to many shards, the rest leave together at its end.
 	promptCalls, clumpLasts = 4, time.Millisecond
 )

@@ -1,0 +1,154 @@
+package dataset
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/beat"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/simtime"
+	"github.com/lanternwatch/shardlog/internal/log/logtest"
+	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/writer"
+)
+
+const convoyShards = 512
+
+// wideClient has a dataset on all shards. before is called ahead of each later call to the logs.
+func wideClient(t *testing.T, before func(context.Context, logtest.Call)) *Client {
+	c, logs := newClient(convoyShards)
+	must(c.Configure(t.Context(), id, Change{Partitions: new(shard.Width(convoyShards))}))
+	logs.SetHook(func(ctx context.Context, call logtest.Call) error {
+		if !call.Done {
+			before(ctx, call)
+		}
+		return ctx.Err()
+	})
+	return c
+}
+
+// deleteEvery begins some deletes a period apart, and returns what became of each.
+func deleteEvery(t *testing.T, c *Client, count int, period, timeout time.Duration) ([]writer.Positions, []error) {
+	positions, errs := make([]writer.Positions, count), make([]error, count)
+	var deletes sync.WaitGroup
+	for i := range count {
+		deletes.Go(func() {
+			ctx, cancel := context.WithTimeout(t.Context(), timeout)
+			defer cancel()
+			positions[i], errs[i] = c.Delete(ctx, id, Deletion{Where: fmt.Sprint("k = ", i), Key: fmt.Sprint(i), Force: true})
+		})
+		time.Sleep(period)
+	}
+	deletes.Wait()
+	return positions, errs
+}
+
+// LIM4.
+func TestDeletesThatOverlapShareTheirVisitsToAShard(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		type visit struct {
+			shard logtypes.Shard
+			at    int64
+		}
+		var mu sync.Mutex
+		visits, questions := map[visit]bool{}, 0
+		c := wideClient(t, func(_ context.Context, call logtest.Call) {
+			mu.Lock()
+			if call.Method == "Append" {
+				visits[visit{call.Shard, time.Now().UnixNano()}] = true
+			} else {
+				questions++
+			}
+			mu.Unlock()
+			time.Sleep(30 * time.Millisecond)
+		})
+		const deletes = 16
+		all, errs := deleteEvery(t, c, deletes, 20*time.Millisecond, time.Minute)
+		taken := map[visit]bool{}
+		for i, positions := range all {
+			if errs[i] != nil || len(positions) != convoyShards {
+				t.Fatalf("delete %d has %d positions: %v", i, len(positions), errs[i])
+			}
+			for s, at := range positions {
+				taken[visit{s, int64(at)}] = true
+			}
+		}
+		if len(taken) != deletes*convoyShards {
+			t.Errorf("the deletes have %d positions of their own, want %d", len(taken), deletes*convoyShards)
+		}
+		if most := deletes * convoyShards / 3; len(visits) > most || questions > most {
+			t.Errorf("they made %d visits to append and asked %d questions, want %d of each at most", len(visits), questions, most)
+		}
+	})
+}
+
+func TestADeleteWaitsForNoConvoyIfItIsAloneOrShortOfTime(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		c := wideClient(t, func(context.Context, logtest.Call) { time.Sleep(time.Millisecond) })
+		for count, timeout := range map[int]time.Duration{1: time.Minute, 4: 100 * time.Millisecond} {
+			began := time.Now()
+			_, errs := deleteEvery(t, c, count, 0, timeout)
+			if took := time.Since(began); took > 20*time.Millisecond || errs[count-1] != nil {
+				t.Errorf("%d deletes took %v: %v", count, took, errs)
+			}
+		}
+	})
+}
+
+func TestShardsThatAreDownKeepAConvoyFromNoOthers(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		var home logtypes.Shard
+		var appended atomic.Int64
+		c := wideClient(t, func(ctx context.Context, call logtest.Call) {
+			if (call.Shard-home)%2 == 1 && call.Method == "Append" {
+				<-ctx.Done()
+			} else if beat.Sleep(ctx, 30*time.Millisecond) && call.Method == "Append" {
+				appended.Add(1)
+			}
+		})
+		home = c.Layout.Home(id)
+		const deletes = 20 // whose unanswered calls are more than the window
+		deleteEvery(t, c, deletes, time.Millisecond, 30*time.Second)
+		if got := appended.Load(); got != deletes*convoyShards/2 {
+			t.Errorf("the shards that are up got %d records, want %d", got, deletes*convoyShards/2)
+		}
+	})
+}
+
+// The logs here take seven deletes a second, and are given twenty, for long enough that the later ones would time out.
+func TestDeletesThatComeFasterThanTheLogsTakeThemAreRefusedEarly(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		processor := make(chan struct{}, 1)
+		c := wideClient(t, func(ctx context.Context, call logtest.Call) {
+			if call.Method != "Append" {
+				return
+			}
+			select {
+			case processor <- struct{}{}:
+				time.Sleep(time.Second / 7 / convoyShards)
+				<-processor
+			case <-ctx.Done():
+			}
+		})
+		_, errs := deleteEvery(t, c, 120, 50*time.Millisecond, 10*time.Second)
+		done, refused := 0, 0
+		for i, err := range errs {
+			switch {
+			case err == nil:
+				done++
+			case apierr.Is(err, apierr.OverLimit):
+				refused++
+			default:
+				t.Errorf("delete %d: %v", i, err)
+			}
+		}
+		if done < 40 || refused == 0 {
+			t.Errorf("%d deletes were done and %d refused", done, refused)
+		}
+	})
+}
