@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -48,7 +49,14 @@ type takeover struct {
 }
 
 func newTakeover(t *testing.T) *takeover {
-	g := start(t, client.Settings{Autoscale: fixed}, "--shards=1", "--retention=0", "--query=1").join()
+	k := loseQueryNode(t, "--query=1")
+	k.fill()
+	return k
+}
+
+// loseQueryNode kills the query node that serves the shard, and wipes its disk.
+func loseQueryNode(t *testing.T, nodesFlag string) *takeover {
+	g := start(t, client.Settings{Autoscale: fixed}, "--shards=1", "--retention=0", nodesFlag).join()
 	k := &takeover{g, g.Node("query-1"), &refusing{Store: g.blobs}, prometheus.NewRegistry(), sized(20_000, 2_000_000)}
 	if harness.Race() {
 		k.records /= 4
@@ -60,9 +68,18 @@ func newTakeover(t *testing.T) *takeover {
 	g.send(100, time.Now)
 	g.ask(g.client)
 	g.await("shardlog_log_trimmed_records_total", 0)
+	for _, n := range g.Role("query") {
+		if followed, _ := n.Metric("shardlog_followed_shards"); followed > 0 {
+			k.node = n
+		}
+	}
 	k.node.Kill()
 	k.node.Wipe()
+	return k
+}
 
+// fill writes the long log.
+func (k *takeover) fill() {
 	k.store.refuse.Store(true)
 	var save func(time.Time)
 	var left atomic.Int64
@@ -70,17 +87,16 @@ func newTakeover(t *testing.T) *takeover {
 	left.Store(int64(k.records))
 	for i := range 512 {
 		if i%8 == 0 { // a node saves only so many of a partition's blocks at once
-			save = g.ingester(g.log)
+			save = k.ingester(k.log)
 		}
 		save := save
 		writers.Go(func() {
-			for left.Add(-1) >= 0 && !t.Failed() {
+			for left.Add(-1) >= 0 && !k.Failed() {
 				save(time.Now())
 			}
 		})
 	}
 	writers.Wait()
-	return k
 }
 
 func (k *takeover) standing() (q shard.AskStart) {
@@ -135,6 +151,38 @@ func TestTakeoverReplaysEveryRecordAgainstTrimming(t *testing.T) {
 		t.Skip("at this size no reader skips; set SHARDLOG_FULL=1")
 	}
 	k := newTakeover(t)
+	k.store.full.Store(true)
+	if replayed := k.raceTrimming(); replayed < float64(k.records) {
+		t.Errorf("the node replayed %.0f of %d records", replayed, k.records)
+	}
+}
+
+// refusalsFail is a transport that fails the test at a query's refusal, which the client would hide by trying again.
+type refusalsFail struct{ *testing.T }
+
+func (t refusalsFail) RoundTrip(r *http.Request) (*http.Response, error) {
+	reply, err := http.DefaultTransport.RoundTrip(r)
+	if err == nil && r.URL.Path == "/v1/query" && reply.StatusCode >= http.StatusTooManyRequests {
+		t.Errorf("a query got %s from %s", reply.Status, r.URL.Host)
+	}
+	return reply, err
+}
+
+// The other node answers from the loss until the replacement has replayed every record.
+func TestNoQueryFailsDuringATakeover(t *testing.T) {
+	if !full {
+		t.Skip("at this size the replay takes no time; set SHARDLOG_FULL=1")
+	}
+	k := loseQueryNode(t, "--query=2")
+	var err error
+	k.client, err = client.New(client.Config{URLs: []string{k.URL}, Token: k.token, HTTPClient: &http.Client{Transport: refusalsFail{t}}})
+	if !k.ok(err) {
+		return
+	}
+	meanwhile := k.newLoad()
+	meanwhile.every(1, 2*time.Second, func() { k.ask(k.client) })
+	k.fill()
+	meanwhile.stop()
 	k.store.full.Store(true)
 	if replayed := k.raceTrimming(); replayed < float64(k.records) {
 		t.Errorf("the node replayed %.0f of %d records", replayed, k.records)
