@@ -46,10 +46,8 @@ type task struct {
 	// slow is set if the job has the slow queue. Otherwise searchLeft is the processor time that it may still search for.
 	slow       bool
 	searchLeft time.Duration
-	// conditions has deletes that were parsed, in conditionBytes, and hiddenRows the results of searches.
-	conditions     map[logtypes.Position]*engine.Criterion
-	conditionBytes int
-	hiddenRows     map[shard.BlockID]engine.RowSet
+	// hiddenRows has the results of searches.
+	hiddenRows map[shard.BlockID]engine.RowSet
 	// lost has the blocks that the job went on without.
 	lost lostBlocks
 }
@@ -57,7 +55,7 @@ type task struct {
 func (n *Node) newTask(s logtypes.Shard, id shard.DatasetID, snap *replay.Snapshot, due logtypes.Time) *task {
 	return &task{
 		Node: n, shard: s, dataset: id, snap: snap, due: due, searchLeft: costlySearch,
-		conditions: map[logtypes.Position]*engine.Criterion{}, hiddenRows: map[shard.BlockID]engine.RowSet{},
+		hiddenRows: map[shard.BlockID]engine.RowSet{},
 	}
 }
 

@@ -14,8 +14,8 @@ import (
 	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
-// maxConditionBytes bounds the parsed deletes that one job keeps.
-const maxConditionBytes = 12 << 20
+// conditionBytes bounds the deletes that are kept parsed.
+const conditionBytes = 32 << 20
 
 // vectorTimeout is how long a deletion vector is waited for.
 const vectorTimeout = 5 * time.Second
@@ -142,15 +142,6 @@ func (t *task) metered(ctx context.Context, b *shard.Block, header *block.Header
 	return err
 }
 
-// criterion parses a delete, and keeps it for the job's other blocks if there is room.
 func (t *task) criterion(d shard.Predicate) (*engine.Criterion, error) {
-	if c := t.conditions[d.Position]; c != nil {
-		return c, nil
-	}
-	c, err := replay.Criterion(d)
-	if err == nil && t.conditionBytes+c.Bytes() <= maxConditionBytes {
-		t.conditions[d.Position] = c
-		t.conditionBytes += c.Bytes()
-	}
-	return c, err
+	return t.criteria.Of(t.dataset.Tenant, d)
 }

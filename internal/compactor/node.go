@@ -90,6 +90,7 @@ type Node struct {
 	keys       chosenKeys
 	buckets    knownBuckets
 	keeper     *keeper
+	criteria   *replay.Criteria
 
 	mu sync.Mutex
 	// waiting has each shard's due jobs. A new look at a shard replaces them, so
@@ -144,7 +145,7 @@ func New(cfg Config, logger *slog.Logger, reg prometheus.Registerer) *Node {
 	n.policy.JobBytes = cfg.MemoryBytes
 	n.policy.Summaries.Shards = cfg.Layout.Shards
 	n.keys.all, n.buckets.most = map[shard.DatasetID]keyChoice{}, int(cfg.MemoryBytes/16/knownBucketBytes)
-	n.keeper = newKeeper(n)
+	n.keeper, n.criteria = newKeeper(n), replay.NewCriteria(conditionBytes)
 	n.metrics = newMetrics(reg, n.keeper.stock)
 	n.worker = worker.New(replay.Config{
 		Log: n.client.Clocked(), Blobs: cfg.Blobs, Layout: cfg.Layout, Name: cfg.Name, Hurry: cfg.Hurry, Logger: logger, Metrics: reg,

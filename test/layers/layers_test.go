@@ -53,7 +53,7 @@ var innerLayers = map[string][][]string{
 		{"views/grid", "views/tally"},
 		{"scan"},
 		{"blockcache"},
-		{"activity", "memo", "series"},
+		{"activity", "series"},
 	},
 	"sql":    {{"planner", "inspect"}, {"bind"}, {"legacy"}, {"parse", "functions"}, {"."}, {"automaton", "formatting", "jsontext", "zone"}},
 	"engine": {{"topk"}, {"agg"}, {"dict"}, {"vector"}},
@@ -61,7 +61,7 @@ var innerLayers = map[string][][]string{
 		{"access"},
 		{"apierr", "codec", "elastic", "value"},
 		{"numeric", "stall", "words"},
-		{"beat", "crc32c", "drain", "duration", "grow", "inflate", "intern", "lazymap", "login", "logtypes", "pool", "prefetch", "simtime", "socket", "substring", "version", "wire"},
+		{"beat", "crc32c", "drain", "duration", "grow", "inflate", "intern", "lazymap", "login", "logtypes", "memo", "pool", "prefetch", "simtime", "socket", "substring", "version", "wire"},
 	},
 }
 

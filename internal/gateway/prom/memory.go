@@ -4,7 +4,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lanternwatch/shardlog/internal/query/memo"
+	"github.com/lanternwatch/shardlog/internal/base/memo"
 )
 
 // keptFor bounds how long the labels of deleted samples stay in a node's memory.

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"context"
 
+	"github.com/lanternwatch/shardlog/internal/base/memo"
 	"github.com/lanternwatch/shardlog/internal/query"
-	"github.com/lanternwatch/shardlog/internal/query/memo"
 )
 
 const (

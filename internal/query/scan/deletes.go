@@ -2,7 +2,6 @@ package scan
 
 import (
 	"context"
-	"fmt"
 	"slices"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
@@ -19,12 +18,6 @@ const (
 	// With more deletes than these to search a block for, their column is fetched without asking its filter.
 	maxProbes = 8
 )
-
-type conditionKey struct {
-	tenant  shard.TenantID
-	where   string
-	dialect uint8
-}
 
 // hiddenRows is the rows of a block that deletes up to a position hide. It is
 // immutable. Expiry has no part in it, as that only narrows the time range.
@@ -169,18 +162,10 @@ func (r *run) criterion(d shard.Predicate) (*engine.Criterion, error) {
 
 // Criterion returns a tenant's delete, ready for a search.
 func (s *Scanner) Criterion(tenant shard.TenantID, d shard.Predicate) (*engine.Criterion, error) {
-	key := conditionKey{tenant, d.Where, d.Meaning.Dialect}
-	if len(d.Meaning.Resolved) > 0 {
-		key.where += fmt.Sprintf("\x00%q", d.Meaning.Resolved)
-	}
-	if c, ok := s.criteria.Get(key); ok {
-		return c, nil
-	}
-	c, err := replay.Criterion(d)
+	c, err := s.criteria.Of(tenant, d)
 	if err != nil {
 		return nil, unreadable{err}
 	}
-	s.criteria.Put(key, c, len(d.Where)+c.Bytes())
 	return c, nil
 }
 

@@ -16,9 +16,9 @@ import (
 	"github.com/lanternwatch/shardlog/internal/admit/guard"
 	"github.com/lanternwatch/shardlog/internal/admit/sched"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/memo"
 	"github.com/lanternwatch/shardlog/internal/engine"
 	"github.com/lanternwatch/shardlog/internal/query/blockcache"
-	"github.com/lanternwatch/shardlog/internal/query/memo"
 	"github.com/lanternwatch/shardlog/internal/replay"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/sql"
@@ -152,7 +152,7 @@ type Scanner struct {
 	blobs        blockcache.Getter
 	workers      int
 	hurry        bool
-	criteria     *memo.Map[conditionKey, *engine.Criterion]
+	criteria     *replay.Criteria
 	filtered     *memo.Map[shard.DatasetID, *fieldUses]
 	dictionaries *dictionaries
 	sets         *memo.Map[string, summary.Set]
@@ -169,7 +169,7 @@ func New(c *blockcache.Cache, blobs blockcache.Getter, workers int, dictionaryBy
 	return &Scanner{
 		cache: c, blobs: blobs, workers: workers, hurry: hurry, filtered: memo.New[shard.DatasetID, *fieldUses](filteredBytes),
 		sets:     memo.New[string, summary.Set](setBytes),
-		criteria: memo.New[conditionKey, *engine.Criterion](conditionBytes), dictionaries: newDictionaries(dictionaryBytes, hurry),
+		criteria: replay.NewCriteria(conditionBytes), dictionaries: newDictionaries(dictionaryBytes, hurry),
 	}
 }
 

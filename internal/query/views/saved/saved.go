@@ -13,7 +13,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternwatch/shardlog/internal/query/memo"
+	"github.com/lanternwatch/shardlog/internal/base/memo"
 	"github.com/lanternwatch/shardlog/internal/query/scan"
 	"github.com/lanternwatch/shardlog/internal/query/views/meta"
 	"github.com/lanternwatch/shardlog/internal/query/views/tally"
