@@ -446,7 +446,8 @@ func (r *runner) evaluate(rule *rules.Rule, s *schedule, roundsWhenDue uint64) (
 		return nil, r.becomeUnknown(rule, s, err)
 	}
 
-	answer.checked, answer.reach.onTime = time.Now(), answer.positions
+	answer.checked = time.Now()
+	answer.reach.onTime = answer.positions
 	if answer.isBehind {
 		answer.checked, answer.reach.onTime = e.clock.monotonic(now), last.onTime
 	}

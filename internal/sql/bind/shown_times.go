@@ -67,7 +67,8 @@ func (b *builder) cutsElements(array, time *sql.Expr) bool {
 
 // shownTime reads a value as a time, and cuts it.
 func shownTime(v, _, _ value.Value) value.Value {
-	if v = functions.StringAsTime.Eval(v, value.Null, value.Null); v.IsNull() {
+	v = functions.StringAsTime.Eval(v, value.Null, value.Null)
+	if v.IsNull() {
 		return v
 	}
 	return functions.ToMicrosecond.Eval(v, value.Null, value.Null)
