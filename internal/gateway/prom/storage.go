@@ -90,7 +90,7 @@ func (s *seriesSet) find(selector series.Selector, matchers []*labels.Matcher, w
 		const bytesPerLabel = 2 // for the lengths
 		size := 0
 		for _, l := range found {
-			if err := checkValue(l.Name, l.Value); err != nil {
+			if err := checkValueSize(l.Name, len(l.Value)); err != nil {
 				return err
 			}
 			size += bytesPerLabel + len(l.Name) + len(l.Value)

@@ -1,6 +1,7 @@
 package prom
 
 import (
+	"regexp"
 	"strings"
 
 	"github.com/prometheus/common/model"
@@ -32,6 +33,7 @@ func textOf(expr parser.Expr) string {
 }
 
 // A relabeling gives a series' new value, or false if it gets none. It calls pay with a bound on the size, before it makes that.
+// The bound passes block.MaxLabelBytes only if the size does.
 type relabeling func(l labels.Labels, pay func(bytes int)) (value string, has bool)
 
 // watchRelabeling leaves label_replace and label_join to the engine if they are sure to be small, since that is quicker, and keeps the
@@ -60,14 +62,13 @@ func (s *snapshot) watchRelabeling(call *parser.Call, e extent) extent {
 		isNamed bool
 	}
 	builder, known := labels.NewBuilder(labels.EmptyLabels()), map[uint64]outcome{}
-	pay := func(bytes int) { s.mustTake(labelCopies * int64(bytes+len(target))) }
+	pay := s.payingFor(target)
 	relabel := func(l labels.Labels) outcome {
 		must(s.spend(int(l.ByteSize())))
 		value, has := valueOf(l, pay)
 		if !has {
 			return outcome{labels: l}
 		}
-		must(checkValue(target, value))
 		builder.Reset(l)
 		return outcome{builder.Set(target, value).Labels(), target == model.MetricNameLabel}
 	}
@@ -88,12 +89,27 @@ func (s *snapshot) watchRelabeling(call *parser.Call, e extent) extent {
 	return extent{e.series, unknown.text}
 }
 
-func checkValue(label, value string) error {
-	if len(value) > block.MaxLabelBytes {
+// payingFor refuses a value that a label can't hold, and charges for any other.
+func (s *snapshot) payingFor(label string) func(bytes int) {
+	return func(bytes int) {
+		must(checkValueSize(label, bytes))
+		s.mustTake(labelCopies * int64(bytes+len(label)))
+	}
+}
+
+func checkValueSize(label string, bytes int) error {
+	if bytes > block.MaxLabelBytes {
 		return apierr.New(apierr.QueryTooLarge, "a value of the label %.300q has 16 MiB or more, which PromQL can't hold", label)
 	}
 	return nil
 }
+
+var (
+	// takesAll matches the usual patterns, which take any value that is not empty as a whole.
+	takesAll = regexp.MustCompile(`^(\.[*+]|\(\.[*+]\))$`)
+	// replacementPiece cuts a replacement into pieces that name at most one group each.
+	replacementPiece = regexp.MustCompile(`\$\$|\$[^$]*|[^$]+`)
+)
 
 // replacing returns nil for a pattern that is malformed.
 func (s *snapshot) replacing(source, pattern, replacement string) relabeling {
@@ -102,16 +118,38 @@ func (s *snapshot) replacing(source, pattern, replacement string) relabeling {
 		return nil
 	}
 	steps, values := s.patterns.stepsOf(pattern)*(1+re.NumSubexp()/8), strings.Count(replacement, "$")
+	isWhole := takesAll.MatchString(pattern)
 	return func(l labels.Labels, pay func(int)) (string, bool) {
 		old := l.Get(source)
-		found := re.FindReaderSubmatchIndex(&slowText{s, old, steps})
-		must(s.failure)
+		found := []int{0, len(old), 0, len(old)}
+		if isWhole && old != "" {
+			found = found[:2+2*re.NumSubexp()]
+		} else {
+			found = re.FindReaderSubmatchIndex(&slowText{s, old, steps})
+			must(s.failure)
+		}
 		if found == nil {
 			return "", false
 		}
-		pay(len(replacement) + values*len(old))
+		size := len(replacement) + values*len(old)
+		if size > block.MaxLabelBytes {
+			size = expandedSize(re, replacement, old, found)
+		}
+		pay(size)
 		return string(re.ExpandString(nil, replacement, old, found)), true
 	}
+}
+
+// expandedSize measures a replacement one piece at a time, and stops once it is too long for a label.
+func expandedSize(re *regexp.Regexp, replacement, old string, found []int) (size int) {
+	var expanded []byte
+	for _, piece := range replacementPiece.FindAllString(replacement, -1) {
+		expanded = re.ExpandString(expanded[:0], piece, old, found)
+		if size += len(expanded); size > block.MaxLabelBytes {
+			break
+		}
+	}
+	return size
 }
 
 // joining returns nil if a source is no label's name.
@@ -124,10 +162,10 @@ func joining(sources parser.Expressions, separator string) relabeling {
 		}
 	}
 	return func(l labels.Labels, pay func(int)) (string, bool) {
-		size := 0
+		size := max(len(names)-1, 0) * len(separator)
 		for i, name := range names {
 			values[i] = l.Get(name)
-			size += len(values[i]) + len(separator)
+			size += len(values[i])
 		}
 		pay(size)
 		return strings.Join(values, separator), true
