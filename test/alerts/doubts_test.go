@@ -17,12 +17,13 @@ import (
 func TestNoRuleMisleadsInSilence(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, "--shards", "2", "--query", "1", "--replicas", "1", "--log", "1", "--blob", "1", "--hurry")
+	parts := harness.NewParts(t)
+	defer parts.Wait()
 	for name, test := range map[string]func(*testing.T, tenant, *receiver){
 		"types": testValuesOfAnotherType, "retention": testWindowsPastRetention, "templates": testTemplates,
 		"apply": func(t *testing.T, me tenant, hook *receiver) { testApplyWarns(t, c, me, hook) },
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		parts.Run(name, func(t *testing.T) {
 			test(t, newTenant(t, c, name), newReceiver(t))
 		})
 	}

@@ -177,6 +177,8 @@ func TestADeletedRuleLeavesTheDisks(t *testing.T) {
 func TestErasureTakesJustWhatADeleteCovered(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, "--shards", "2", "--hurry", "--replicas", "1", "--log", "1", "--blob", "1", "--query", "1")
+	parts := harness.NewParts(t)
+	defer parts.Wait()
 	for name, test := range map[string]func(*testing.T, tenant){
 		"spared": sparedLabels, "paused": labelsOfAPausedRule, "elsewhere": labelsThatAnotherDatasetHas,
 		"behind": labelsBehindAnUndeliveredEnd, "relabelled": formerLabelsOfAPausedRule, "mixed": labelsOfAPausedRuleOnMixedTypes,
@@ -185,8 +187,7 @@ func TestErasureTakesJustWhatADeleteCovered(t *testing.T) {
 		"typed": inState("unknown", typedLabels), "derived": inState("unknown", labelsOfFormerDerivedFields),
 		"typed_paused": inState("paused", typedLabels), "derived_paused": inState("paused", labelsOfFormerDerivedFields),
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		parts.Run(name, func(t *testing.T) {
 			test(t, newTenant(t, c, name))
 		})
 	}

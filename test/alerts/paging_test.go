@@ -82,11 +82,12 @@ func (me *onCall) silence(name string, length time.Duration, match map[string]st
 func TestPaging(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, "--shards", "4", "--replicas", "1", "--log", "1", "--blob", "1", "--public-url", "https://shardlog.example/")
+	parts := harness.NewParts(t)
+	defer parts.Wait()
 	for name, test := range map[string]func(*testing.T, *onCall){
 		"messages": testMessages, "silences": testSilences, "unknown": testSilencedUnknown, "pauses": testPauses, "refusals": testRefusals,
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		parts.Run(name, func(t *testing.T) {
 			test(t, newOnCall(t, c, name))
 		})
 	}

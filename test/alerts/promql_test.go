@@ -30,12 +30,13 @@ func TestRulesInPromQL(t *testing.T) {
 	t.Parallel()
 	// The condition of a delete of samples stays for the key window, which --hurry does not shorten.
 	c := harness.Start(t, "--shards", "4", "--hurry", "--key-window", "12s", "--query", "1", "--log", "1", "--blob", "1", "--replicas", "1")
+	parts := harness.NewParts(t)
+	defer parts.Wait()
 	for name, test := range map[string]func(*testing.T, *harness.Cluster, tenant){
 		"file": prometheusRuleFile, "refusals": refusalsOfPromQL, "erasure": erasureOfSeries, "limited": silenceByALimitedToken,
 		"hidden": hiddenLabelOfASeries,
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		parts.Run(name, func(t *testing.T) {
 			test(t, c, newTenant(t, c, name))
 		})
 	}

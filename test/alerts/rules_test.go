@@ -22,13 +22,14 @@ import (
 func TestHealthyCluster(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, "--shards", "8")
+	parts := harness.NewParts(t)
+	defer parts.Wait()
 	for name, test := range map[string]func(*testing.T, *harness.Cluster, tenant){
 		"life": lifeOfARule, "labels": labelsAndValues, "hold": holdsFor, "unusable": unusableAnswers, "refusals": refusals,
 		"receivers": badReceivers, "dashboards": dashboards, "commands": commands, "alertmanager": realAlertmanager, "dropped": droppedTenant,
 		"join": ruleOverTwoDatasets, "backlog": fullBacklog, "secrets": secretsOfTargets, "limit": changedLimit,
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		parts.Run(name, func(t *testing.T) {
 			test(t, c, newTenant(t, c, name))
 		})
 	}

@@ -150,10 +150,12 @@ func raceChecker(s setting) []step {
 }
 
 // Each package's tests use every core, and many wait for a cluster to do something
-// in time. With go test's default of one package for each core, they starve each other.
+// in time. With go test's defaults they starve each other, so each core gets two tests at a time.
 func raceClusters(s setting) []step {
 	clusters, _ := racePackages(s.tree)
-	return []step{s.goTest(len(s.cores)/3, append([]string{"-race"}, clusters...)...).with(shardlogRace.forHarness(s))}
+	packages := max(1, len(s.cores)/3)
+	flags := []string{"-race", fmt.Sprint("-parallel=", max(1, 2*len(s.cores)/packages))}
+	return []step{s.goTest(packages, append(flags, clusters...)...).with(shardlogRace.forHarness(s))}
 }
 
 // Work that a statement wastes shows as a timeout only when processors are short. So three copies

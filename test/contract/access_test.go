@@ -190,10 +190,11 @@ func TestEveryCallAgainstEveryScopeAndDatasetLimit(t *testing.T) {
 		return cmp.Or(cmp.Compare(rank(a), rank(b)), cmp.Compare(b, a))
 	})
 	operations = slices.DeleteFunc(operations, func(operation string) bool { return slices.Contains(openCalls, operation) })
+	parts := harness.NewParts(t)
+	defer parts.Wait()
 	for scope := range strings.FieldsSeq(anyScope) {
 		for kind, limit := range map[string][]string{"all": nil, "limited": {"shown"}} {
-			t.Run(scope+"_"+kind, func(t *testing.T) {
-				t.Parallel()
+			parts.Run(scope+"_"+kind, func(t *testing.T) {
 				me := newTeam(t, c, scope+"_"+kind)
 				token, before := me.issue([]string{scope}, limit...).Token, me.stateOfHidden()
 				for _, operation := range operations {
@@ -215,8 +216,7 @@ func TestEveryCallAgainstEveryScopeAndDatasetLimit(t *testing.T) {
 			})
 		}
 	}
-	t.Run("strangers", func(t *testing.T) {
-		t.Parallel()
+	parts.Run("strangers", func(t *testing.T) {
 		me, other := newTeam(t, c, "strangers"), newTeam(t, c, "neighbours")
 		neighbour := other.issue(strings.Fields(anyScope)).Token
 		for _, operation := range operations {
@@ -232,8 +232,7 @@ func TestEveryCallAgainstEveryScopeAndDatasetLimit(t *testing.T) {
 			t.Errorf("the neighbours' audit list is %s", r.body)
 		}
 	})
-	t.Run("ways_round", func(t *testing.T) {
-		t.Parallel()
+	parts.Run("ways_round", func(t *testing.T) {
 		testNoWayRoundALimit(t, newTeam(t, c, "ways_round"))
 	})
 }

@@ -33,6 +33,8 @@ func TestAPIOnARealS3Server(t *testing.T) {
 }
 
 func checkAPI(t *testing.T, c *harness.Cluster) {
+	parts := harness.NewParts(t)
+	defer parts.Wait()
 	for name, test := range map[string]func(*testing.T, *harness.Cluster, caller){
 		"tokens": testTokens, "isolation": testIsolation, "roles": testRoles, "formats": testFormats,
 		"values": testValues, "bad_events": testBadEvents, "keys": testKeys, "settings": testSettings,
@@ -41,8 +43,7 @@ func checkAPI(t *testing.T, c *harness.Cluster) {
 		"bulk": testElasticsearchBulk, "loki": testLokiPush,
 		"limits": testLimits, "insight": testInsight, "shared_rate": testSharedRate, "commands": testCommands,
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		parts.Run(name, func(t *testing.T) {
 			test(t, c, newTenant(t, c, name))
 		})
 	}

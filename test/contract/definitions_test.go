@@ -20,12 +20,13 @@ import (
 func TestDefinitions(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, "--hurry")
+	parts := harness.NewParts(t)
+	defer parts.Wait()
 	for name, test := range map[string]func(*testing.T, *harness.Cluster, caller){
 		"refused": testRefusedDefinitions, "derived": testDerivedFields, "weights": testWeights, "redefined": testRedefinition,
 		"memory": testWeightsInLittleMemory, "rules": testRulesByDefinitions, "unseen": testUnseenDefinitions,
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		parts.Run(name, func(t *testing.T) {
 			test(t, c, newTenant(t, c, name))
 		})
 	}

@@ -16,14 +16,15 @@ import (
 func TestKnownFields(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, "--ingest", "2", "--shards", "8", "--hurry")
+	parts := harness.NewParts(t)
+	defer parts.Wait()
 	for name, test := range map[string]func(*testing.T, caller){
 		"mistaken_deletes": testMistakenDeletes, "forced_deletes": testForcedDeletes, "dry_runs": testDryRuns,
 		"unknown_fields": testUnknownFields, "qualified_names": testQualifiedNames, "qualified_deletes": testQualifiedDeletes,
 		"fields_stay_known": testFieldsStayKnown, "erase_within": testEraseWithin, "commands": testDeleteCommands,
 		"lost_digits": testDeletesThatWouldLoseDigits, "long_integers": testLongIntegers,
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		parts.Run(name, func(t *testing.T) {
 			test(t, newTenant(t, c, name))
 		})
 	}

@@ -15,11 +15,12 @@ import (
 func TestErasure(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, "--shards", "4", "--hurry")
+	parts := harness.NewParts(t)
+	defer parts.Wait()
 	for name, test := range map[string]func(*testing.T, *harness.Cluster, caller){
 		"text_leaves": testTextLeavesTheDisks, "long_conditions": testLongConditions, "rate": testDeleteRate,
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		parts.Run(name, func(t *testing.T) {
 			test(t, c, newTenant(t, c, name))
 		})
 	}

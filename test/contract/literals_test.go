@@ -12,13 +12,14 @@ import (
 func TestNoWrongZeros(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, "--shards", "4", "--log", "1", "--blob", "1", "--replicas", "1", "--hurry")
+	parts := harness.NewParts(t)
+	defer parts.Wait()
 	for name, test := range map[string]func(*testing.T, caller){
 		"queries": testOrdinaryPostgreSQL, "quoted_deletes": testQuotedDeletes, "long_values": testDeletesOverLongValues,
 		"numbers_as_text": testNumbersAsText, "doubtful_deletes": testDoubtfulDeletes, "misspelt_fields": testMisspeltFields,
 		"ranks_of_text": testRulesThatRankText, "rules_over_text": testRulesOverNumbersAsText, "lookups": testBacktestsReadLookupTablesWhole,
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		parts.Run(name, func(t *testing.T) {
 			test(t, newTenant(t, c, name))
 		})
 	}

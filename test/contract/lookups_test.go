@@ -18,11 +18,12 @@ import (
 func TestLookupTables(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, "--shards", "4", "--hurry")
+	parts := harness.NewParts(t)
+	defer parts.Wait()
 	for name, test := range map[string]func(*testing.T, *harness.Cluster, caller){
 		"keys": testReplacementKeys, "quotas": testReplacementAtAQuota, "erasure": testReplacedEventsAreErased, "rules": testRulesOverALookupTable,
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		parts.Run(name, func(t *testing.T) {
 			test(t, c, newTenant(t, c, name))
 		})
 	}

@@ -20,12 +20,13 @@ func TestBoundsOfPromQL(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, "--hurry", "--replicas", "1", "--log", "1", "--blob", "1", "--query", "1", "--shards", "2")
 	t.Run("labels", func(t *testing.T) { testLabelsAreChargedBeforeTheyAreBuilt(t, c, newTenant(t, c, "labels")) }) // alone, since it measures the node
+	parts := harness.NewParts(t)
+	defer parts.Wait()
 	for name, test := range map[string]func(*testing.T, *harness.Cluster, caller){
 		"made": testWhatAQueryMakesIsCharged, "deadlines": testLongStretchesEndAtTheirDeadline, "patterns": testPatternsPassSQLsChecks,
 		"relabeling": testLargeRelabelingsGiveTheSame, "reuse": testOnlyStepwiseExpressionsAreReused, "errors": testTheClientReadsPromQLsErrors,
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		parts.Run(name, func(t *testing.T) {
 			test(t, c, newTenant(t, c, name))
 		})
 	}
@@ -46,7 +47,7 @@ func (c caller) saveSeries(series []prompb.TimeSeries, headers ...string) {
 	var r reply
 	harness.Eventually(c.t, "the node has time for the write", func() error {
 		r = c.remoteWrite(series, headers...)
-		if r.status == http.StatusServiceUnavailable && bytes.Contains(r.body, []byte("too busy")) {
+		if r.status == http.StatusServiceUnavailable && bytes.Contains(r.body, []byte("again shortly")) {
 			return errors.New(string(r.body))
 		}
 		return nil
@@ -68,6 +69,7 @@ func (c caller) promRange(expr string, end int64, more ...string) reply {
 
 func (c caller) promForm(path string, form url.Values, more ...string) reply {
 	c.t.Helper()
+	form.Set("timeout", fmt.Sprint(harness.Patience.Seconds()))
 	for ; len(more) > 0; more = more[2:] {
 		form.Set(more[0], more[1])
 	}

@@ -58,7 +58,7 @@ func (r reply) has(status int, text string) reply {
 
 func (c caller) promQL(expr string, second int64, headers ...string) reply {
 	c.t.Helper()
-	return c.call("GET", fmt.Sprintf("/api/v1/query?time=%d&query=%s", metricsStart+second, url.QueryEscape(expr)), "", headers...)
+	return c.call("GET", fmt.Sprintf("/api/v1/query?time=%d&timeout=%v&query=%s", metricsStart+second, harness.Patience.Seconds(), url.QueryEscape(expr)), "", headers...)
 }
 
 // sampleModel has the value that counts for each pod and second.
@@ -115,13 +115,14 @@ func (m sampleModel) check(c caller) {
 func TestMetrics(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, "--hurry", "--replicas", "1", "--log", "1", "--blob", "1", "--query", "3", "--shards", "8")
+	parts := harness.NewParts(t)
+	defer parts.Wait()
 	for name, test := range map[string]func(*testing.T, *harness.Cluster, caller){
 		"once": testASampleCountsOnce, "values": testOddValuesAndLabels, "others": testOtherEventsAreLeftAlone, "refusals": testRefusalsOfSamples,
 		"limits": testLimitsOfPromQL, "listings": testListingsOfSeries, "deletes": testDeletesOfSamplesByValue, "retention": testRetentionOfSamples,
 		"steps": testKeptStepsChangeNoAnswer, "series": testRecalledSeriesChangeNoAnswer, "present": testASampleOfThePresentIsSeenAtOnce,
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		parts.Run(name, func(t *testing.T) {
 			test(t, c, newTenant(t, c, name))
 		})
 	}

@@ -20,14 +20,15 @@ func TestSendRefusesASmallExcerptOfASavedFile(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, "--shards", "2")
 	token := c.Tenant("acme")
+	parts := harness.NewParts(t)
+	defer parts.Wait()
 	for name, tc := range map[string]struct{ file, flag, header, line string }{
 		"nested":  {".json", "", "", `{"time": 17676%05d, "Host": {"name": "HOST"}, "tags": [1, "it's"], "ms": 1.50, "big": 1e30, "n": -3, "ok": true, "none": null}`},
 		"csv":     {".csv", "", "time,host\n", "17676%05d,HOST"},
 		"undated": {".csv", "", "id,host\n", "%d,HOST"},
 		"lines":   {".log", "--format=lines", "", `17676%05d HOST said \ é`},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		parts.Run(name, func(t *testing.T) {
 			log := written(10_000, func(n int) string { return fmt.Sprintf(tc.line, n) })
 			excerpt := tc.header + everyNth(1000, log)
 			me := caller{t, c.URL, token}
@@ -39,16 +40,14 @@ func TestSendRefusesASmallExcerptOfASavedFile(t *testing.T) {
 			})
 		})
 	}
-	t.Run("RCV6", func(t *testing.T) {
-		t.Parallel()
+	parts.Run("RCV6", func(t *testing.T) {
 		const header = "time,code,ms,ok\n"
 		rows := written(10_000, func(n int) string { return fmt.Sprintf("17676%05d,100,1.50,TRUE", n/2) })
 		caller{t, c.URL, token}.sendInTurn(token, "retyped", []sendStep{
 			{"a.csv", header + rows + "1767700000,x,x,x\n", "", 0, "as text", 10_001}, {"b.csv", header + everyNth(1000, rows), "", 1, "cut", 10_001},
 		})
 	})
-	t.Run("beside_new_events", func(t *testing.T) {
-		t.Parallel()
+	parts.Run("beside_new_events", func(t *testing.T) {
 		excerpt, fresh := everyNth(1000, dated(0, 10_000)), dated(20_000, 6000)
 		caller{t, c.URL, token}.sendInTurn(token, "beside", []sendStep{
 			{"a", dated(0, 10_000), "", 0, "", 10_000},
@@ -58,8 +57,7 @@ func TestSendRefusesASmallExcerptOfASavedFile(t *testing.T) {
 			{"b", fresh + dated(30_000, 100) + excerpt, "--allow-overlap", 0, "resuming", 16_110},
 		})
 	})
-	t.Run("fewer_fields", func(t *testing.T) {
-		t.Parallel()
+	parts.Run("fewer_fields", func(t *testing.T) {
 		caller{t, c.URL, token}.sendInTurn(token, "d", []sendStep{
 			{"a", strings.ReplaceAll(dated(0, 1000), "}", `, "n": 1}`), "", 0, "", 1000}, {"b", everyNth(100, dated(0, 1000)), "", 0, "", 1010},
 		})

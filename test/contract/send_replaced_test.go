@@ -26,6 +26,8 @@ func TestAFileThatReplacedADatasetIsNotSentAgain(t *testing.T) {
 		return sendStep{file, content, "--replace", 0, "replaced", rows}
 	}
 	edited := dated(5000, 1) + dated(1, 999)
+	parts := harness.NewParts(t)
+	defer parts.Wait()
 	for name, steps := range map[string][]sendStep{
 		"same":       {replace("a.csv", table, 2), {"a.csv", table, "", 0, "skipped", 2}, {"b.csv", other, "", 0, "", 5}},
 		"grown":      {replace("a.csv", table, 2), {"a.csv", table + "3\n", "", 0, "resuming", 3}, {"a.csv", table + "3\n4\n", "", 0, "resuming", 4}},
@@ -42,13 +44,11 @@ func TestAFileThatReplacedADatasetIsNotSentAgain(t *testing.T) {
 		"daily": {replace("a", dated(0, 20), 20), {"a", dated(0, 30), "", 0, "resuming", 30}, replace("a", dated(0, 40), 40), {"a", dated(0, 50), "", 0, "resuming", 50}},
 		"typed": {{"a.csv", table, "--replace --text=n", 0, "replaced", 2}, {"a.csv", table + "3\n", "", 1, "--text=n", 2}},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		parts.Run(name, func(t *testing.T) {
 			caller{t, c.URL, token}.sendInTurn(token, name, steps)
 		})
 	}
-	t.Run("several", func(t *testing.T) {
-		t.Parallel()
+	parts.Run("several", func(t *testing.T) {
 		me, dir, send := caller{t, c.URL, token}, t.TempDir(), []string{"send", "d"}
 		for i := range 15 {
 			send = append(send, filepath.Join(dir, fmt.Sprint(i)))

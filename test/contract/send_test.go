@@ -105,6 +105,8 @@ func TestSendNeitherSkipsNorDoublesAFileInSilence(t *testing.T) {
 	}
 	orders := written(80, func(n int) string { return fmt.Sprintf("A%d,%d", n, n%13) })
 	pages := written(2000, func(n int) string { return fmt.Sprint("GET /", monday[n][len(monday[n])-3]%4) })
+	parts := harness.NewParts(t)
+	defer parts.Wait()
 	for name, steps := range map[string][]sendStep{
 		"few_kinds_filtered": {
 			{"a", pages, lines, 0, "", 2000}, {"a", thinned(pages), lines, 1, "--again", 2000}, {"b", thinned(pages), lines, 1, "--again", 2000},
@@ -209,8 +211,7 @@ func TestSendNeitherSkipsNorDoublesAFileInSilence(t *testing.T) {
 		"half_written_moved": {{"a", hundred + "tw", "--format=lines", 0, "", 101}, {"b", hundred + "two\nthree\n", "--format=lines", 1, "event 101", 102}},
 		"other_columns":      {{"a.csv", "n\n1\n", "", 0, "", 1}, {"b.csv", "m\n1\n", "", 0, "", 2}},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		parts.Run(name, func(t *testing.T) {
 			caller{t, c.URL, owner}.sendInTurn(ingestOnly, name, steps)
 		})
 	}
