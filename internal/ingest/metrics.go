@@ -75,7 +75,7 @@ func (n *Node) countCongestion(reg prometheus.Registerer) {
 	export := func(name, help string, count *atomic.Int64) {
 		promauto.With(reg).NewCounterFunc(prometheus.CounterOpts{Name: "shardlog_ingest_" + name, Help: help}, func() float64 { return float64(count.Load()) })
 	}
-	export("skipped_ticks_total", "Ticks at which all groups stayed, since most partitions were still saving.", &n.batcher.skippedTicks)
+	export("skipped_ticks_total", "Ticks at which all groups stayed, since most were small and their partitions still saving.", &n.batcher.skippedTicks)
 	export("narrowed_refusals_total", "Batches that were refused while the node had narrowed its window, for want of processors.", &n.overload.narrowedRefusals)
 }
 

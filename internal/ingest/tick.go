@@ -22,9 +22,10 @@ const (
 	convoyPatience = 40 * time.Millisecond
 	// While its partition is still saving earlier ones, a group stays for up to maxTicks, and grows. So load makes blocks fewer, never more.
 	maxTicks = 4
-	// If most of a tick's partitions, and manySaves, are still saving an earlier block, all of its groups stay. Half of a small batch's cost is that of
+	// If most of a tick's groups, and manySaves, are under thinBytes and behind an earlier block, all of them stay. Half of such a group's cost is that of
 	// its block and of the calls that carry it, so a cluster that falls behind then catches up by itself, where it would otherwise have to refuse.
-	manySaves = 8
+	// Larger groups cost by the event. To hold those would save little, and give the next tick twice the work.
+	manySaves, thinBytes = 8, 64 << 10
 	// Each small block adds smallPatience to convoyPatience, up to a tick, since a call costs far more than such a block.
 	smallPatience = 3 * time.Millisecond
 )
@@ -123,10 +124,10 @@ func patienceOf(groups []*group) time.Duration {
 	return min(convoyPatience+time.Duration(len(groups))*smallPatience, defaultTick)
 }
 
-// countBehind counts the groups whose partitions are still saving what an earlier tick has sent.
+// countBehind counts the thin groups whose partitions are still saving what an earlier tick has sent.
 func countBehind(groups []*group) (count int) {
 	for _, g := range groups {
-		if g.partition.open == g && g.partition.saving > 0 {
+		if g.partition.open == g && g.partition.saving > 0 && g.bytes < thinBytes {
 			count++
 		}
 	}

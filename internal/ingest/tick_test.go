@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -180,6 +181,28 @@ func TestANodeWhoseSavesTakeOverATickMakesFewerBlocks(t *testing.T) {
 		if spots, blocks := c.saved(); len(spots) != batches || blocks > tenants*int(length/defaultTick)*3/4 {
 			t.Errorf("%d of %d batches are in %d blocks", len(spots), batches, blocks)
 		}
+	})
+}
+
+func TestLargeGroupsWaitForOneTickThoughSavesTakeLonger(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		const tenants, rounds, period, saving = 2 * manySaves, 30, defaultTick / 2, defaultTick * 6 / 5
+		c := newCluster(t)
+		c.slowBlobs(saving)
+		n := c.fleet(1, func(*Config) {})[0]
+		body := `{"a":1}` + strings.Repeat(" ", thinBytes)
+		var senders sync.WaitGroup
+		for i := range tenants * rounds {
+			senders.Go(func() {
+				began := time.Now()
+				_, err := n.Ingest(t.Context(), Tenant{ID: shard.TenantID(1 + i%tenants)}, Request{Dataset: "logs", Key: fmt.Sprint(i), Body: strings.NewReader(body)})
+				if took := time.Since(began); err != nil || took > defaultTick+saving+followWithin/2 {
+					t.Errorf("batch %d took %v: %v", i, took, err)
+				}
+			})
+			time.Sleep(period / tenants)
+		}
+		senders.Wait()
 	})
 }
 
