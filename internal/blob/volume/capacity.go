@@ -62,10 +62,11 @@ func (v *Volume) CheckSteadyCapacity() error {
 }
 
 // isNearlyFull reports whether dead records are worth more as room than as a chance to copy less.
-// On a large disk, a fifth of it is still far more than they are.
+// A busy node always has about half a minute of them, in segments that will soon be empty by themselves.
+// So they count only once those of all the disk's nodes could equal what is free.
 func (v *Volume) isNearlyFull() bool {
 	space, err := v.cfg.Dir.Space()
-	return err == nil && space.NearlyFull() && maxSharers*v.Stats().DeadBytes > space.Free/4-reserveSegments*v.cfg.SegmentBytes
+	return err == nil && space.NearlyFull() && maxSharers*(v.Stats().DeadBytes+reserveSegments*v.cfg.SegmentBytes) > space.Free
 }
 
 // noteHeld brings heldBytes up to date.

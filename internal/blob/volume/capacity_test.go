@@ -321,3 +321,26 @@ func TestRoomIsFreedWithoutAnyRoomOrHoles(t *testing.T) {
 		}
 	}
 }
+
+func TestSegmentsThatAreStillDyingAreCopiedOnlyForRoomThatMatters(t *testing.T) {
+	f := open(t, newDisk(1))
+	neighbour, err := f.dir.Create("neighbour")
+	if err != nil || neighbour.Reserve(12<<20) != nil {
+		t.Fatal("cannot fill the disk", err)
+	}
+	kept := f.deleteTwoOfThree(f.fill(600, 3000))
+	for _, c := range []struct {
+		timesTheDead int64
+		copies       bool
+	}{{8, false}, {3, true}} {
+		f.dir.SetCapacity(f.dir.Used() + c.timesTheDead*f.Stats().DeadBytes)
+		if space, _ := f.dir.Space(); !space.NearlyFull() {
+			t.Fatalf("%+v is not nearly full", space)
+		}
+		f.upkeepAfter(0)
+		if s := f.Stats(); s.MovedBytes > 0 != c.copies {
+			t.Errorf("with %d times the dead bytes free: %+v", c.timesTheDead, s)
+		}
+	}
+	f.mustHave(kept...)
+}
