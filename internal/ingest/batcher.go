@@ -60,12 +60,14 @@ type batcher struct {
 	departures []*departure
 	delay      saveDelay
 
-	skippedTicks atomic.Int64
+	// nodes counts the cluster's ingest nodes.
+	nodes, skippedTicks atomic.Int64
 }
 
 // stream is one dataset's batches at this node.
 type stream struct {
 	senders
+	tenant shard.TenantID
 	// busiest is the most that were unanswered at once, lately.
 	busiest    int
 	commit     *groupCommit // that is gathering
@@ -134,7 +136,7 @@ func (j *batcher) join(to logtypes.Shard, b *batch, alone bool) (*group, int) {
 func (j *batcher) partition(id shard.DatasetID, to logtypes.Shard) (*stream, *partition) {
 	s := j.streams[id]
 	if s == nil {
-		s = &stream{partitions: map[logtypes.Shard]*partition{}}
+		s = &stream{tenant: id.Tenant, partitions: map[logtypes.Shard]*partition{}}
 		j.streams[id] = s
 	}
 	p := s.partitions[to]

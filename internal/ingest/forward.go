@@ -59,6 +59,7 @@ func (n *Node) SetMembers(members []place.Node) {
 	peers := slices.DeleteFunc(slices.Clone(members), func(m place.Node) bool { return m.Name == n.cfg.Name || n.cfg.Peers == nil })
 	n.peers.Store(&peers)
 	n.slowGatherers.SetPeers(len(members))
+	n.batcher.nodes.Store(int64(len(members)))
 }
 
 // SetOverrides names the shards that were moved between ingest nodes. It must

@@ -58,11 +58,13 @@ type senders struct {
 	// wasHeld is set if the last batch came outside that time.
 	wasHeld bool
 	trial   trial
+	// phase is how much later than the node's its ticks come.
+	phase time.Duration
 }
 
 // arrive counts a batch, and says how long to hold it. The batch must then be counted by answer.
 func (s *senders) arrive(now time.Time, tick time.Duration, node *crowd) hold {
-	toTick := tick - sinceTick(now, tick)
+	toTick := tick - sinceTick(now.Add(-s.phase), tick)
 	sinceReceipt, overlaps := now.Sub(s.answered), s.unanswered > 0
 	took := sinceReceipt
 	if sinceReceipt <= awayFor && (!overlaps || s.arrived.After(now.Add(toTick-tick))) { // none of its own left on the last tick

@@ -28,6 +28,9 @@ const (
 	manySaves, thinBytes = 8, 64 << 10
 	// Each small block adds smallPatience to convoyPatience, up to a tick, since a call costs far more than such a block.
 	smallPatience = 3 * time.Millisecond
+	// Among phasedNodes or more, storage nodes are awake anyway, and one tick for all would only be a rush on every
+	// processor and link. So a stream whose groups are not thin has its ticks in one of so many phases, by its tenant.
+	phasedNodes, phases = 16, 5
 )
 
 // convoy is blocks that are sent together, once the last of them is ready.
@@ -65,13 +68,22 @@ func sinceTick(now time.Time, period time.Duration) time.Duration {
 	return (time.Duration(now.UnixNano()) - tickOffset) % period
 }
 
+// phaseAfter returns the phase for the stream of a group that has waited for its tick. It is the same on all nodes.
+func (j *batcher) phaseAfter(g *group) time.Duration {
+	if g.bytes < thinBytes || j.nodes.Load() < phasedNodes {
+		return 0
+	}
+	const scatter = 0x9e3779b97f4a7c15
+	return j.tick / phases * time.Duration(uint64(g.stream.tenant)*scatter>>32%phases)
+}
+
 // board has a group closed by the first tick of a kind after now. The batcher has no timer while no group waits.
 func (j *batcher) board(g *group, until hold, now time.Time) *departure {
 	period := j.tick
 	if until == untilShortTick {
 		period /= shortTicks
 	}
-	wait := period - sinceTick(now, period)
+	wait := period - sinceTick(now.Add(-g.stream.phase), period)
 	for _, d := range j.departures {
 		if d.at.Sub(now.Add(wait)).Abs() < j.tick/shortTicks/2 {
 			d.groups = append(d.groups, g)
@@ -97,6 +109,7 @@ func (j *batcher) depart(d *departure) {
 	for _, g := range d.groups {
 		if g.hold == untilTick {
 			g.stream.tick(now, &j.crowd)
+			g.stream.phase = j.phaseAfter(g)
 		}
 		if g.partition.open != g { // It has left, and its leader reads it without the lock.
 			continue

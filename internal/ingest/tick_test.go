@@ -60,6 +60,24 @@ func (c *cluster) sendOnTimers(nodes []*Node, tenants int, period, length time.D
 	return batches
 }
 
+// sendPadded is sendOnTimers to one node, with more bytes in each batch. It returns the longest wait.
+func (c *cluster) sendPadded(n *Node, tenants, padding int, period, length time.Duration) time.Duration {
+	body, waits := `{"a":1}`+strings.Repeat(" ", padding), make([]time.Duration, tenants*int(length/period))
+	var senders sync.WaitGroup
+	for i := range waits {
+		senders.Go(func() {
+			began, r := time.Now(), Request{Dataset: "logs", Key: fmt.Sprint(i), Body: strings.NewReader(body)}
+			if _, err := n.Ingest(c.Context(), Tenant{ID: shard.TenantID(1 + i%tenants)}, r); err != nil {
+				c.Error(err)
+			}
+			waits[i] = time.Since(began)
+		})
+		time.Sleep(period / time.Duration(tenants))
+	}
+	senders.Wait()
+	return slices.Max(waits)
+}
+
 // leavingStore notes the moments at which puts are made.
 type leavingStore struct {
 	blob.Store
@@ -186,24 +204,36 @@ func TestANodeWhoseSavesTakeOverATickMakesFewerBlocks(t *testing.T) {
 
 func TestLargeGroupsWaitForOneTickThoughSavesTakeLonger(t *testing.T) {
 	simtime.Test(t, func(t *testing.T) {
-		const tenants, rounds, period, saving = 2 * manySaves, 30, defaultTick / 2, defaultTick * 6 / 5
+		const saving = defaultTick * 6 / 5
 		c := newCluster(t)
 		c.slowBlobs(saving)
 		n := c.fleet(1, func(*Config) {})[0]
-		body := `{"a":1}` + strings.Repeat(" ", thinBytes)
-		var senders sync.WaitGroup
-		for i := range tenants * rounds {
-			senders.Go(func() {
-				began := time.Now()
-				_, err := n.Ingest(t.Context(), Tenant{ID: shard.TenantID(1 + i%tenants)}, Request{Dataset: "logs", Key: fmt.Sprint(i), Body: strings.NewReader(body)})
-				if took := time.Since(began); err != nil || took > defaultTick+saving+followWithin/2 {
-					t.Errorf("batch %d took %v: %v", i, took, err)
-				}
-			})
-			time.Sleep(period / tenants)
+		if slowest := c.sendPadded(n, 2*manySaves, thinBytes, defaultTick/2, 15*defaultTick); slowest > defaultTick+saving+saveTakes {
+			t.Errorf("a batch took %v", slowest)
 		}
-		senders.Wait()
 	})
+}
+
+func TestOnlyLargeGroupsOfManyNodesLeaveInPhases(t *testing.T) {
+	for _, want := range []struct{ nodes, bytes, phases int }{{phasedNodes, thinBytes, phases}, {phasedNodes, 0, 1}, {phasedNodes - 1, thinBytes, 1}} {
+		simtime.Test(t, func(t *testing.T) {
+			const tenants, ticks, period = 10, 8, defaultTick / 10
+			c := newCluster(t)
+			store := &leavingStore{Store: c.blobs, calls: map[time.Time]bool{}}
+			n := c.fleet(want.nodes, func(cfg *Config) { cfg.Blobs, cfg.Peers = store, nil })[0]
+			began := time.Now()
+			slowest := c.sendPadded(n, tenants, want.bytes, period, ticks*defaultTick)
+			moments := map[time.Duration]bool{}
+			for at := range store.calls {
+				if at.Sub(began) > ticks/2*defaultTick {
+					moments[sinceTick(at, defaultTick)] = true
+				}
+			}
+			if len(moments) != want.phases || slowest > defaultTick+2*saveTakes {
+				t.Errorf("%+v: blocks left at %v into the tick, and a batch took %v", want, moments, slowest)
+			}
+		})
+	}
 }
 
 func TestAGathererThatIsAsSlowAsItsPeersKeepsItsSenders(t *testing.T) {
