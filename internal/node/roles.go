@@ -69,6 +69,7 @@ func (n *node) beIngest() error {
 		return err
 	}
 	n.spareCollections()
+	n.preferHugePages()
 	batchBytes := n.largestBatchBytes()
 	n.ceiling = n.newCeiling()
 	withinBudget := n.limitsWithinBudget(n.memory)
