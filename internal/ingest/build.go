@@ -139,7 +139,8 @@ func (n *Node) parseAll(events *block.Builder, batches []*batch, work *workspace
 }
 
 func (n *Node) parse(parser event.Parser, events *block.Builder, b *batch, work *workspace) (err error) {
-	text := buffer{held: work.Reservation}
+	text := buffer{held: work.Reservation, room: textRooms.Get()}
+	defer textRooms.Put(text.room)
 	defer text.free()
 	data := b.text
 	if data == nil {
