@@ -169,6 +169,7 @@ The open ones that have no page are in [the known issues](../../README.md#known-
 | [CI17](ci17-a-pattern-for-the-end-read-all.md) | A delete's check ran past its timeout in the starved lane | slow path | fixed |
 | [CI18](ci18-a-label-was-built-before-it-was-refused.md) | PromQL built a label of 256 MB before it refused it | slow path | fixed |
 | [CI19](ci19-idle-clusters-crowded-a-lane.md) | Clusters idled while their subtests waited, and crowded a lane | test | fixed |
+| [CI20](ci20-a-test-raced-the-watchdog.md) | A test of late firings raced the watchdog that ends them | test | fixed |
 | [ELC1](elc1-first-elections-on-slow-disks.md) | A new cluster on slow disks repeats some first elections | slow path | fixed |
 
 ## Worked on since d33a325

@@ -78,7 +78,9 @@ func TestLateFiringsAreEndedInARealAlertmanager(t *testing.T) {
 	awaitDelivered("pushed.out", 1)
 	awaitDelivered("retargeted", 1)
 
-	node := c.Node("query-1")
+	// The ingest node's watchdog would stand in within seconds, and end the late firings before they are seen.
+	node, watchdog := c.Node("query-1"), c.Node("ingest-1")
+	watchdog.Kill()
 	node.Kill()
 	for _, body := range firstCalls.Range {
 		post(body.(string))
@@ -88,5 +90,6 @@ func TestLateFiringsAreEndedInARealAlertmanager(t *testing.T) {
 	awaitActive(t, address, firing[0], anothers, firing[1], firing[2], live, firing[3])
 	node.Start()
 	node.AwaitReady()
+	watchdog.Start()
 	awaitActive(t, address, anothers, live)
 }
