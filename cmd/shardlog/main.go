@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/signal"
 	"reflect"
+	"runtime"
 	"strings"
 	"syscall"
 	"time"
@@ -67,6 +68,8 @@ type commands struct {
 const flushTimeout = 2 * time.Second
 
 func main() {
+	// With the default of 512 KiB, sampling allocations for the heap's profile takes a hundredth of a node's time.
+	runtime.MemProfileRate = 8 << 20
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	if len(os.Args) == 1 {
