@@ -84,18 +84,17 @@ func (n *node) spareCollections() {
 	n.closers = append(n.closers, func() { runtime.KeepAlive(ballast) })
 }
 
-// collectOften is for a role whose heap is mostly flat columns and results. Those cost the
-// collector little, so the garbage that it allows follows the part that has pointers.
+// collectOften is for a role whose heap is large, and mostly flat columns and results, which cost the collector little.
 func (n *node) collectOften(goal heapGoal) {
 	n.spareCollections()
 	if os.Getenv("GOGC") != "" {
 		return
 	}
-	debug.SetGCPercent(mostGarbagePercent)
+	debug.SetGCPercent(garbagePercent)
 	goal.limit = float64(debug.SetMemoryLimit(-1))
 	n.tasks = append(n.tasks, func(ctx context.Context) error {
 		heap := []metrics.Sample{{Name: "/gc/cycles/total:gc-cycles"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/total:bytes"}}
-		for current, cycles := mostGarbagePercent, uint64(0); beat.Sleep(ctx, time.Second); {
+		for current, cycles := garbagePercent, uint64(0); beat.Sleep(ctx, time.Second); {
 			// What has pointers is known only just after a collection, since garbage counts too from then on.
 			metrics.Read(heap)
 			if heap[0].Value.Uint64() == cycles {
@@ -111,12 +110,13 @@ func (n *node) collectOften(goal heapGoal) {
 	})
 }
 
-const mostGarbagePercent = 60
+// garbagePercent is the least garbage that collectOften allows. With 25, collecting took a tenth of query nodes' time (journal/cheap-reads.md).
+const garbagePercent = 60
 
-// A heapGoal is the size at which a heap is collected. It falls slowly: the runtime returns
-// whatever lies above it, and taking a gigabyte back costs a virtual machine a second or more.
+// A heapGoal is the size at which a heap is collected.
 type heapGoal struct {
-	// inWaves is set if the live part often falls to a fraction, and soon rises again.
+	// inWaves is set if the live part often falls to a fraction, and soon rises again. The goal then falls slowly: the
+	// runtime returns whatever lies above it, and taking a gigabyte back costs a virtual machine a second or more.
 	inWaves bool
 	// limit is the runtime's.
 	limit float64
@@ -127,12 +127,10 @@ type heapGoal struct {
 // percent returns the garbage to allow beside so many live bytes, of which some have pointers.
 func (g *heapGoal) percent(now time.Time, live, scanned float64) int {
 	const halfLife = 10 * time.Minute
-	lately := g.bytes * math.Exp2(-now.Sub(g.set).Seconds()/halfLife.Seconds())
-	garbage := max(live/4, 8*scanned, 256<<20, lately-live)
-	percent := min(100*garbage/(live+1), mostGarbagePercent)
-	// Within that bound, a small heap that is full of pointers would be collected several times a second.
-	percent = max(percent, min(100*min(8*scanned, 512<<20, 0.9*g.limit-live)/(live+1), 200))
+	// With the usual garbage, a small heap that is full of pointers would be collected several times a second.
+	percent := max(garbagePercent, min(100*min(8*scanned, 512<<20, 0.9*g.limit-live)/(live+1), 200))
 	if g.inWaves {
+		lately := g.bytes * math.Exp2(-now.Sub(g.set).Seconds()/halfLife.Seconds())
 		percent = max(percent, 100*(lately-live)/(live+1))
 	}
 	g.bytes, g.set = live*(1+percent/100), now

@@ -48,15 +48,15 @@ func TestAnIngestNodesBoundsAddUpToItsBudget(t *testing.T) {
 	}
 }
 
-func TestAHeapsGoalRisesAtOnceAndFallsSlowly(t *testing.T) {
+func TestTheGoalOfAHeapInWavesRisesAtOnceAndFallsSlowly(t *testing.T) {
 	const gb = 1e9
-	var goal heapGoal
+	goal := heapGoal{inWaves: true}
 	now := time.Now()
 	for _, step := range []struct {
 		after time.Duration
 		live  float64
 		want  int
-	}{{0, 8 * gb, 24}, {time.Second, 7 * gb, 44}, {time.Second, 12 * gb, 24}, {time.Second, 4 * gb, mostGarbagePercent}, {10 * time.Minute, 4 * gb, 24}} {
+	}{{0, 8 * gb, garbagePercent}, {time.Second, 7 * gb, 84}, {time.Second, 12 * gb, garbagePercent}, {time.Second, 4 * gb, 380}, {10 * time.Minute, 4 * gb, 140}} {
 		now = now.Add(step.after)
 		if got := goal.percent(now, step.live, gb/10); got != step.want {
 			t.Errorf("%g live bytes allow %d%% of garbage, want %d%%", step.live, got, step.want)
@@ -69,7 +69,7 @@ func TestASmallHeapOfPointersMayUseTheRoomBelowItsLimit(t *testing.T) {
 	for _, c := range []struct {
 		live, scanned, limit float64
 		want                 int
-	}{{350, 100, 896, 132}, {350, 100, 410, mostGarbagePercent}, {350, 10, 896, mostGarbagePercent}, {4000, 1000, 16000, mostGarbagePercent}, {100, 50, 16000, 200}} {
+	}{{350, 100, 896, 132}, {350, 100, 410, garbagePercent}, {350, 10, 896, garbagePercent}, {4000, 1000, 16000, garbagePercent}, {100, 50, 16000, 200}} {
 		goal := heapGoal{limit: c.limit * mb}
 		if got := goal.percent(time.Now(), c.live*mb, c.scanned*mb); got != c.want {
 			t.Errorf("%+v allows %d%% of garbage", c, got)
