@@ -243,6 +243,48 @@ func TestPagesLoseRowsAndKeepTheirBoundsTrue(t *testing.T) {
 	}
 }
 
+func TestPagedResultsAreAddedUpAPageAtATime(t *testing.T) {
+	paged := 0
+	for seed := range *datasets {
+		rng := rand.New(rand.NewPCG(seed, 23))
+		events, node := skewedRows(rng, 6000), &testNode{dictionaries: map[string]*Dictionary{}, limit: pick[int64](rng, 20_000, 1<<30)}
+		for range 10 {
+			score := pick(rng, "count(*)", "sum(signed)", "sum(rare)", "sum(ms)")
+			text := "SELECT who, " + score + pick(rng, "", ", min(mixed), avg(raw)") + " FROM e GROUP BY 1 ORDER BY 2 DESC LIMIT " + pick(rng, "1", "10", "4000")
+			ref := reference{plan: planOf(t, text)}
+			shared := node.share(ref.plan)
+			sum, total := shared.NewPartial(nil), shared.NewPartial(nil)
+			for rows := range slices.Chunk(events, pick(rng, 40, 1000, 2500)) {
+				part := pick(rng, sum, shared.NewPartial(nil), shared.NewPartial(nil))
+				_ = part.Scan(t.Context(), blockOf(t, rows...), sql.AllTime)
+				if part != sum {
+					f, _ := part.Encode()
+					_ = sum.MergeEncoded(f)
+				}
+			}
+			if rng.IntN(2) == 0 { // This opens some of the pages.
+				_, _ = sum.Append(nil, Ask{Pruned: true, Share: 1})
+			}
+			g := sum.state.(*groups)
+			before := g.len()
+			paged += vector.OneIf(len(g.indexes) > 1)
+			f, _ := sum.Encode()
+			if g.len() != before {
+				t.Fatalf("%s: encoding took the table from %d groups to %d", text, before, g.len())
+			}
+			_ = total.MergeEncoded(f)
+			got, err := total.Finish(t.Context(), Shape{})
+			if err != nil {
+				t.Fatal(err)
+			}
+			compareAnswers(t, text, &ref, got, ref.answer(events, nil))
+		}
+	}
+	if paged == 0 {
+		t.Error("nothing was paged")
+	}
+}
+
 // unevenRows is one node's few rows. Its candidates and its percentiles are somewhat its own,
 // and it has a little of many keys, so that what it leaves out often decides the answer.
 func unevenRows(rng *rand.Rand, keys int) (rows []block.Row) {

@@ -33,8 +33,10 @@ func (p *Partial) EncodeQuickly() (Encoded, error) {
 
 func (p *Partial) encodeWhole(how agg.Encoding) (Encoded, error) {
 	if g, ok := p.state.(*groups); ok {
-		g.openAll()
-		if p.env.Err == nil && g.worthPaging() {
+		if p.pruned {
+			g.openAll()
+		}
+		if p.env.Err == nil && (len(g.indexes) > 0 || g.worthPaging()) {
 			return p.encodePaged(g)
 		}
 	}
@@ -43,6 +45,9 @@ func (p *Partial) encodeWhole(how agg.Encoding) (Encoded, error) {
 
 func (p *Partial) encodePaged(g *groups) (Encoded, error) {
 	b, others := g.makeIndex()
+	if len(g.indexes) > 0 {
+		b = g.withHeld(b)
+	}
 	f, err := p.encode(agg.Encoding{Shared: true, Only: others})
 	f.pageIndex = b
 	return f, err

@@ -31,15 +31,21 @@ const (
 // groups it must merge besides, or nil for all in the table. Making a page index takes a
 // fraction of the time that merging its groups would.
 func (g *groups) lendIndexes() (indexes []topk.HeldIndex, others []uint32) {
-	for _, h := range g.indexes {
-		h.Opened = slices.Clone(h.Opened)
-		indexes = append(indexes, h)
-	}
+	indexes = g.copyIndexes()
 	if !g.worthPaging() {
 		return indexes, nil
 	}
 	b, others := g.makeIndex()
 	return append(indexes, b.Held(b.Size())), others
+}
+
+// copyIndexes returns those that g holds, for another to open.
+func (g *groups) copyIndexes() []topk.HeldIndex {
+	indexes := slices.Clone(g.indexes)
+	for i := range indexes {
+		indexes[i].Opened = slices.Clone(indexes[i].Opened)
+	}
+	return indexes
 }
 
 // worthPaging reports whether Encode should make a page index.
@@ -54,43 +60,96 @@ func (g *groups) worthPaging() bool {
 	return g.len() >= max(minPagedGroups, len(t.Stubs)/sparsest)
 }
 
-// makeIndex encodes the groups that are in the dictionary, and returns the others.
-func (g *groups) makeIndex() (b *topk.PageIndex, others []uint32) {
-	buf := encodeBuffers.Get().(*[]byte)
-	defer encodeBuffers.Put(buf)
-	b = &topk.PageIndex{By: g.ranking}
-	data := (*buf)[:0]
-	var ids [topk.PageWidth]uint32
-	var places [topk.PageWidth]byte
-	present, others := g.table.Stubbed(topk.PageWidth)
-	for first, stubs := 0, g.table.Stubs; first < len(stubs); first += topk.PageWidth {
-		n := 0
-		for w, word := range present[first/64:][:topk.PageWidth/64] {
-			for ; word != 0; word &= word - 1 {
-				place := 64*w + bits.TrailingZeros64(word)
-				ids[n%topk.PageWidth], places[n%topk.PageWidth] = stubs[first+place]-1, byte(place)
-				n++
-			}
+// An indexWriter makes a page index, a page at a time.
+type indexWriter struct {
+	topk.PageIndex
+	buffer *[]byte
+	ids    [topk.PageWidth]uint32
+	places [topk.PageWidth]byte
+}
+
+func newIndexWriter(by topk.Ranking) *indexWriter {
+	buffer := encodeBuffers.Get().(*[]byte)
+	return &indexWriter{PageIndex: topk.PageIndex{By: by, Data: (*buffer)[:0]}, buffer: buffer}
+}
+
+// addPage encodes g's groups on a page. present has a bit for each of them, from the page's start on.
+func (w *indexWriter) addPage(g *groups, number uint32, present []uint64) {
+	n := 0
+	for i, word := range present[:topk.PageWidth/64] {
+		for ; word != 0; word &= word - 1 {
+			place := 64*i + bits.TrailingZeros64(word)
+			w.ids[n%topk.PageWidth], w.places[n%topk.PageWidth] = g.table.Stubs[int(number)*topk.PageWidth+place]-1, byte(place)
+			n++
 		}
-		if n == 0 {
-			continue
-		}
-		for _, a := range g.encoded {
-			agg.Prefetch(a, ids[:n])
-		}
-		p := topk.Page{Number: uint32(first / topk.PageWidth)}
-		for _, id := range ids[:n] {
-			p.UpperBound = max(p.UpperBound, topk.UpperBoundOf(g.score(id)))
-		}
-		data = topk.AppendPlaces(data, places[:n])
-		for _, a := range g.encoded {
-			data = a.Append(data, agg.Encoding{Shared: true, Only: ids[:n]})
-		}
-		p.End = uint32(len(data))
-		b.Pages = append(b.Pages, p)
 	}
-	*buf, b.Data, b.Pages = data, slices.Clone(data), slices.Clone(b.Pages)
-	return b, others
+	if n == 0 {
+		return
+	}
+	ids, p := w.ids[:n], topk.Page{Number: number}
+	for _, a := range g.encoded {
+		agg.Prefetch(a, ids)
+	}
+	for _, id := range ids {
+		p.UpperBound = max(p.UpperBound, topk.UpperBoundOf(g.score(id)))
+	}
+	w.Data = topk.AppendPlaces(w.Data, w.places[:n])
+	for _, a := range g.encoded {
+		w.Data = a.Append(w.Data, agg.Encoding{Shared: true, Only: ids})
+	}
+	p.End = uint32(len(w.Data))
+	w.Pages = append(w.Pages, p)
+}
+
+func (w *indexWriter) finish() *topk.PageIndex {
+	defer encodeBuffers.Put(w.buffer)
+	*w.buffer = w.Data
+	return &topk.PageIndex{By: w.By, Data: slices.Clone(w.Data), Pages: slices.Clone(w.Pages)}
+}
+
+// makeIndex encodes the table's groups that are in the dictionary, and returns the others.
+func (g *groups) makeIndex() (b *topk.PageIndex, others []uint32) {
+	w := newIndexWriter(g.ranking)
+	present, others := g.table.Stubbed(topk.PageWidth)
+	for first := 0; first < len(g.table.Stubs); first += topk.PageWidth {
+		w.addPage(g, uint32(first/topk.PageWidth), present[first/64:])
+	}
+	return w.finish(), others
+}
+
+// withHeld returns the sum of an index and the unopened pages that g holds. It adds up one page at a
+// time, which stays in the processor's cache. Opening them all would take tens of megabytes.
+func (g *groups) withHeld(own *topk.PageIndex) *topk.PageIndex {
+	scratch := g.partial.shared.NewPartial(nil)
+	defer scratch.Release()
+	sum, w := scratch.state.(*groups), newIndexWriter(g.ranking)
+	sum.rankBy(g.ranking)
+	indexes := append(g.copyIndexes(), own.Held(0))
+	next := make([]int, len(indexes)) // in each index's pages
+	for number := uint32(0); scratch.env.Err == nil; number++ {
+		more := false
+		for i, h := range indexes {
+			if next[i] < len(h.Pages) && h.Pages[next[i]].Number == number {
+				sum.mergePage(h, next[i])
+				next[i]++
+			}
+			more = more || next[i] < len(h.Pages)
+		}
+		if sum.len() > 0 {
+			var present [topk.PageWidth / 64]uint64
+			for id := range uint32(sum.len()) {
+				ref, _ := dict.StubRef(sum.table.Own.Key(id))
+				present[ref%topk.PageWidth/64] |= 1 << (ref % 64)
+			}
+			w.addPage(sum, number, present[:])
+			sum.reset()
+		}
+		if !more {
+			break
+		}
+	}
+	g.env.Fail(scratch.env.Err)
+	return w.finish()
 }
 
 // hold adds page indexes, without reading those that are ranked as the plan is. Plans that
