@@ -483,13 +483,21 @@ func (a *extreme) addDigits(digits []int64, groups []uint32, l vector.Located) {
 			return
 		}
 		g, v := groups[i], vector.ValueOfCode(l.Column, uint64(digits[i]-l.Column.Base))
-		switch x := v.Float() * float64(a.side); {
+		x := v.Float() * float64(a.side)
+		below := x // The new threshold lets ties pass if they are counted.
+		if a.counted {
+			below = math.Nextafter(x, math.Inf(-1))
+		}
+		switch {
 		case x <= a.threshold[g]:
-		case a.hadOthers || a.counted || math.Abs(x) >= 1<<52:
+		case a.hadOthers || below <= a.threshold[g] || math.Abs(x) >= 1<<52:
 			a.addValue(g, v)
 		default: // A number whose float is better is better.
 			a.textBytes += v.Size() - a.best[g].Size()
-			a.best[g], a.threshold[g] = v, x
+			a.best[g], a.threshold[g] = v, below
+			if a.counted {
+				a.ties[g] = 1
+			}
 		}
 	}
 }
