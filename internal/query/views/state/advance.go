@@ -69,7 +69,9 @@ type Advance struct {
 	// Backfilled counts the segments that it has taken of the Backfill.
 	Backfilled   int
 	expectedRows func(sql.Range) int
-	times        []int64 // scratch
+	// times and others are scratch.
+	times  []int64
+	others []uint32
 }
 
 // Advance moves the draft to a new epoch. It hides the flow's rows that new deletes match (hide.go), leaves those in

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"math"
+	"math/bits"
 	"slices"
 	"sort"
 
@@ -240,30 +241,65 @@ func (a *Advance) sortRows(b engine.Block, within sql.Range, starts []int64) []s
 	for i := range sorted {
 		sorted[i] = sortedRows{block.Selection{Header: b.Header, Columns: b.Columns}, sql.NoTime}
 	}
-	for row := 0; row < len(times); {
-		if !within.Contains(times[row]) {
-			row++
-			continue
-		}
-		at, same := sort.Search(len(starts), func(i int) bool { return starts[i] > times[row] }), within
+	// placeOf also returns the times that have the same place.
+	placeOf := func(t int64) (at int, same sql.Range) {
+		at, same = sort.Search(len(starts), func(i int) bool { return starts[i] > t }), within
 		if at > 0 {
 			same.Min = max(same.Min, starts[at-1])
 		}
 		if at < len(starts) {
 			same.Max = min(same.Max, starts[at]-1)
 		}
-		rows, span := sorted[at].Rows, sorted[at].times
-		if rows == nil && same.Contains(times[len(times)/2]) {
-			rows = make([]uint32, 0, len(times)-row)
+		return at, same
+	}
+	a.others = slices.Grow(a.others[:0], len(times))[:len(times)]
+	others := a.others
+	// Most of a fresh block's rows have one place, and the others come at random, so they are set apart without a branch.
+	if usual := medianOf(times); within.Contains(usual) && b.Hidden == nil {
+		at, same := placeOf(usual)
+		rows := make([]uint32, len(times))
+		n, span := partition(rows, others, times, same, usual)
+		sorted[at].Rows, sorted[at].times, others = rows[:n], span, others[:len(times)-n]
+	} else {
+		for row := range others {
+			others[row] = uint32(row)
 		}
-		for ; row < len(times) && same.Contains(times[row]); row++ { // Neighbours mostly go together.
-			if !b.Hidden.Has(b.Rows.From + row) {
-				rows, span.Min, span.Max = append(rows, uint32(row)), min(span.Min, times[row]), max(span.Max, times[row])
+	}
+	for i := 0; i < len(others); {
+		if !within.Contains(times[others[i]]) {
+			i++
+			continue
+		}
+		at, same := placeOf(times[others[i]])
+		rows, span := sorted[at].Rows, sorted[at].times
+		for ; i < len(others) && same.Contains(times[others[i]]); i++ { // Neighbours mostly go together.
+			if row := others[i]; !b.Hidden.Has(b.Rows.From + int(row)) {
+				rows, span.Min, span.Max = append(rows, row), min(span.Min, times[row]), max(span.Max, times[row])
 			}
 		}
 		sorted[at].Rows, sorted[at].times = rows, span
 	}
 	return sorted
+}
+
+// medianOf returns that of three of some times.
+func medianOf(times []int64) int64 {
+	a, b, c := times[len(times)/4], times[len(times)/2], times[len(times)*3/4]
+	return max(min(a, b), min(max(a, b), c))
+}
+
+// partition lists the n rows whose times are in a range, and the others. span is the least range that has those times, of which usual must be one.
+//
+//go:noinline
+func partition(inside, others []uint32, times []int64, r sql.Range, usual int64) (n int, span sql.Range) {
+	least, greatest, width := usual, usual, uint64(r.Max-r.Min)
+	for row, t := range times {
+		inside[n], others[row-n] = uint32(row), uint32(row)
+		_, outside := bits.Sub64(width, uint64(t-r.Min), 0)
+		t ^= (t ^ usual) & -int64(outside)
+		least, greatest, n = min(least, t), max(greatest, t), n+1-int(outside)
+	}
+	return n, sql.Range{Min: least, Max: greatest}
 }
 
 // addBlock gives the flow the rows of a new block.

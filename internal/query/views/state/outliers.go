@@ -139,9 +139,10 @@ func denseRange(times []int64) sql.Range {
 	fences := sql.Range{Min: max(lower, math.MinInt64+reach) - reach, Max: grid.Later(upper, reach)}
 	dense := sql.Range{Min: lower, Max: upper}
 	for _, t := range times {
-		if fences.Contains(t) {
-			dense.Min, dense.Max = min(dense.Min, t), max(dense.Max, t)
+		if uint64(t-fences.Min) > uint64(fences.Max-fences.Min) { // This form compiles without a branch.
+			t = lower
 		}
+		dense.Min, dense.Max = min(dense.Min, t), max(dense.Max, t)
 	}
 	return dense
 }
