@@ -22,6 +22,14 @@ func (c *Column) Notes(owner uint64) []atomic.Uint32 {
 	return c.notesIn(&c.notes, owner)
 }
 
+// NewNotes returns a place for the notes of a dictionary with so many strings, and the most bytes that it will take.
+func NewNotes(entries int) (kept *Column, bytes int) {
+	return &Column{noteCapacity: entries}, 2 * 4 * entries
+}
+
+// KeepNotesIn has a column that nobody has yet use what NewNotes returned. The notes so outlast it, for the next that is decoded from the same bytes.
+func (c *Column) KeepNotesIn(kept *Column) { c.noted = kept }
+
 // Hashes is a second set of Notes, which has no owner: it is for a hash that every reader works out alike.
 func (c *Column) Hashes() []atomic.Uint32 {
 	if c.noted != nil {

@@ -26,6 +26,7 @@ const (
 	kindHead    kind = iota // *head
 	kindBytes               // a page run's []byte
 	kindColumn              // *block.Column
+	kindNotes               // what block.NewNotes returned for a column
 	kindFetched             // a note that a page run was fetched before
 	kindFile                // a page run's file
 	kindPage                // the []byte of a filter or an index at an offset

@@ -1,7 +1,5 @@
 package blockcache
 
-import "github.com/lanternwatch/shardlog/internal/block"
-
 // An item is dropped once it has gone unused for about as long as it takes its memory to cost what making
 // it again would, at 8 GB to a processor. So the cache holds what is in use, whatever its budget (journal/cache-by-need.md).
 
@@ -12,24 +10,18 @@ type tick = uint32
 const (
 	// Decoding takes about a nanosecond for each byte that it makes.
 	columnLife tick = 5
-	// Fetching takes several. This outlasts the minute between two runs of a rule.
-	bytesLife tick = 38
+	// Fetching takes over ten between machines, whose network fills before their memory does. This is
+	// as long as most rules' windows, so a column crosses it once for all the rules and builds that read it.
+	bytesLife tick = 150
 	// Headers and derived values are small beside the round trips and searches that they save.
 	smallLife tick = 450
 )
 
 func lifeOf(k kind, value any) tick {
 	switch k {
-	case kindColumn:
-		// Its strings' notes go with it, and each took as long to work out as so many bytes to decode.
-		const bytesPerNote = 48
-		if c := value.(*block.Column); !c.Direct {
-			return columnLife * tick(1+bytesPerNote*c.Dict.Len()/c.Size())
-		}
+	case kindColumn, kindBytes, kindPage: // Bytes stay longer only if a reader keeps them.
 		return columnLife
-	case kindBytes, kindPage: // Bytes stay longer only if a reader keeps them.
-		return columnLife
-	case kindFetched, kindSeries:
+	case kindNotes, kindFetched, kindSeries:
 		return bytesLife
 	case kindHead:
 		if value.(*head).whole != nil {

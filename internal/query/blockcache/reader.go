@@ -23,6 +23,8 @@ const (
 	parallelColumns = 8
 	// maxSpareRows is how many more rows than it needs a reader takes, to share another's page runs.
 	maxSpareRows = 1 << 17
+	// leastNotedEntries is the smallest dictionary whose notes are cached apart from its column.
+	leastNotedEntries = 1 << 12
 )
 
 // Getter is the part of blob.Store that the cache needs.
@@ -476,8 +478,26 @@ func (r *Reader) decodeBytes(p block.PageRun, data []byte, into *block.Scratch) 
 	}
 	if err != nil {
 		r.distrust(p)
+		return nil, err
 	}
-	return c, err
+	if !c.Direct && c.Dict.Len() >= leastNotedEntries {
+		r.recallNotes(p.Column, c)
+	}
+	return c, nil
+}
+
+// recallNotes gives a column that has just been decoded the notes of earlier readers. Looking its strings up again would take several times as long as decoding them.
+func (r *Reader) recallNotes(column int, c *block.Column) {
+	k := pageRunKey(kindNotes, uint64(column))
+	kept, known := r.get(k).(*block.Column)
+	if !known {
+		var bytes int
+		kept, bytes = block.NewNotes(c.Dict.Len())
+		if r.Reuse != Never {
+			r.put(k, kept, bytes, bulk)
+		}
+	}
+	c.KeepNotesIn(kept)
 }
 
 // leaveBytes is called once a page run's bytes have been read. They stay if this reader or an earlier one expects them to be read again.

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
@@ -158,5 +159,31 @@ func TestFindingAndPickingLeaveNothingInTheCache(t *testing.T) {
 	}
 	if s := c.Stats(); s.MemoryBytes != before.MemoryBytes || s.FetchedBytes-searched.FetchedBytes > r.FetchBytes([]int{columnN})/10 {
 		t.Errorf("from %+v by %+v to %+v", before, searched, s)
+	}
+}
+
+func TestADictionarysNotesOutlastItsColumn(t *testing.T) {
+	c, store, first := openLong(t, 64<<20)
+	const owner, entry = 1, 29_000
+	noteOf := func(least, greatest int64) *atomic.Uint32 {
+		whole := first.Block.Reader()
+		whole.Scratch = new(block.Scratch)
+		defer whole.Scratch.Release()
+		r := whole.Within(least, greatest)
+		errFetch := r.Fetch(t.Context(), store, []int{columnWho})
+		who, err := r.Column(t.Context(), columnWho)
+		if err := errors.Join(errFetch, err); err != nil {
+			t.Fatal(err)
+		}
+		return &who.Notes(owner)[entry]
+	}
+	noteOf(0, longRows).Store(7)
+	for _, least := range []int64{0, 190_000} {
+		for range 2 * columnLife {
+			c.Age()
+		}
+		if note := noteOf(least, longRows).Load(); note != 7 {
+			t.Errorf("a reader of the rows from %d on found the note %d", least, note)
+		}
 	}
 }
