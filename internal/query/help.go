@@ -191,8 +191,9 @@ const cachedBytesPerRow = 8
 
 // spreader returns what shares out a request's scan, if that proves to be long.
 func (e *execution) spreader(req *leaf.Request) scan.Spreader {
-	if req.Hedge {
-		return nil // The work may be for nothing, and the first node may have called on the same helpers.
+	// A hedge's work may be for nothing, and the first node may have called on the same helpers.
+	if req.Hedge || e.node.scansAlone {
+		return nil
 	}
 	canSplit := e.plan != nil && (e.plan.Pass != nil || passes.Splittable(e.plan))
 	return &spread.Spreader{

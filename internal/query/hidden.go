@@ -47,7 +47,7 @@ func decodeHiddenRequest(b []byte) (*hiddenRequest, error) {
 
 // newlyHidden is scan.Scanner.NewlyHidden, with help if the parts are many.
 func (n *Node) newlyHidden(ctx context.Context, job *scan.Job, parts []scan.Part, fields []string) ([]scan.Hidden, error) {
-	if n.scanner.RowsToSearch(job.Dataset, parts) < n.rowsPerNode {
+	if n.scansAlone || n.scanner.RowsToSearch(job.Dataset, parts) < n.rowsPerNode {
 		return n.scanner.NewlyHidden(ctx, job, parts, fields)
 	}
 	limits := &leaf.Request{Op: leaf.Scan, Dataset: job.Dataset, Priority: max(job.CPU.Priority(), admit.New), ReadTimeout: job.ReadTimeout, MemoryBytes: job.Memory.Limit()}

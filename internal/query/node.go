@@ -203,6 +203,8 @@ type Node struct {
 	queryMemory int64
 	// rowsPerNode is how much of a long scan it takes to call on another node.
 	rowsPerNode int64
+	// scansAlone is set if the others have no processors but this node's. They would only fetch its blocks again, and number their strings anew.
+	scansAlone bool
 	// firstInstalmentRows is about how many the first instalment of an answer has.
 	firstInstalmentRows int64
 	// locator, which may be nil, tells which blocks have a copy on host, or on another node's.
@@ -274,6 +276,7 @@ func New(cfg Config, logger *slog.Logger, registry prometheus.Registerer) (*Node
 	n.locator, _ = cfg.Blobs.(blob.Locator)
 	n.warming, n.maxWarmUp = make(chan struct{}, max(n.cpu.Slots()/4, 1)), maxWarmUp
 	n.duty.Duty, n.sharesMachine = cfg.Duty, cfg.SharesMachine
+	n.scansAlone = cfg.SharesMachine && !cfg.Hurry
 	n.duty.current, n.duty.outdate = context.WithCancel(context.Background())
 	n.opened, n.open = context.WithCancel(context.Background())
 	n.awaitOthers = awaitOthers

@@ -266,6 +266,20 @@ func TestALongScanIsSpreadAndCountsEachBlockOnce(t *testing.T) {
 	}
 }
 
+func TestNodesThatShareAMachineDoNotSpreadScans(t *testing.T) {
+	t.Parallel()
+	for _, shared := range []bool{false, true} {
+		c := newAdjustedCluster(t, 2, 2, func(n *Node) { n.rowsPerNode = hurryRowsPerNode }, withoutHedging, func(cfg *Config) {
+			cfg.Hurry, cfg.SharesMachine = false, shared
+		})
+		c.sendVaried(45, 2000)
+		c.ask(tenant, "SELECT ms, ip FROM d ORDER BY ms LIMIT 3")
+		if chunks := c.total(chunksOf, "ok") + c.total(chunksOf, "failed"); (chunks == 0) != shared {
+			t.Errorf("helpers got %v chunks, and sharing a machine is %v", chunks, shared)
+		}
+	}
+}
+
 func (c *cluster) dropCaches() {
 	for _, n := range c.nodes {
 		for _, g := range n.cache.Groups() {
