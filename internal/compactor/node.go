@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"hash/maphash"
 	"log/slog"
 	"math"
 	"runtime"
@@ -111,6 +112,14 @@ type blockKey struct {
 	shard logtypes.Shard
 	id    shard.BlockID
 }
+
+// A streamKey is hashed for a plan.Policy's Phase.
+type streamKey struct {
+	shard   logtypes.Shard
+	dataset shard.DatasetID
+}
+
+var phaseSeed = maphash.MakeSeed()
 
 type job struct {
 	plan.Job
@@ -232,6 +241,7 @@ func (n *Node) look(v worker.View) {
 		}
 		policy := n.policy
 		policy.EraseFirst, policy.Regroup.FieldOf = failing[d.ID], n.fieldsOfDeletes(d.ID)
+		policy.Phase = maphash.Comparable(phaseSeed, streamKey{v.Shard, d.ID})
 		helped := n.cfg.Helpers != nil && (len(d.Deletes) > 0 || d.Announcement != nil) && d.Rows() >= n.helpedRows
 		for _, j := range policy.Jobs(&d.Dataset, now, func(id shard.BlockID) bool { return n.busy[blockKey{v.Shard, id}] }) {
 			// A pass over a long history is overdue long before it ends, and a stand-by would only do the same blocks

@@ -46,6 +46,8 @@ type Policy struct {
 	Fresh time.Duration
 	// Gather is how long they may gather instead, if they would then make a block that is kept.
 	Gather time.Duration
+	// Phase, if set, is the stream's own place in each period of Gather. Streams that began together would otherwise be merged in waves.
+	Phase uint64
 	// Thin is how long they may gather if they are few and tiny. A merge has a fixed cost of some milliseconds over all nodes.
 	Thin time.Duration
 	// Quiet is how long a first-tier group waits for more blocks before it is
@@ -237,7 +239,12 @@ func (p Policy) gatheredAt(fresh []*shard.Block, spread time.Duration) logtypes.
 	if expectedRows < KeepRows {
 		return 0
 	}
-	return began.Add(p.Gather + spread)
+	if p.Phase == 0 {
+		return began.Add(p.Gather + spread)
+	}
+	// Only the first wait is not Gather, since the next blocks begin at the phase.
+	earliest, period := began.Add(p.Fresh), uint64(p.Gather)
+	return earliest.Add(time.Duration((p.Phase%period + period - uint64(earliest)%period) % period))
 }
 
 // Memory is about what a block takes while it is merged: itself, its decoded text

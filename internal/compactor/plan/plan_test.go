@@ -225,6 +225,31 @@ func TestABusyStreamGathersUntilOneMergeIsEnough(t *testing.T) {
 	}
 }
 
+func TestStreamsThatBeganTogetherAreMergedAtTheirOwnTimes(t *testing.T) {
+	const began, streams = logtypes.Time(1e18), 8
+	merges := map[time.Duration]int{}
+	for stream := range streams {
+		p, d, last := Default, shard.Dataset{}, logtypes.Time(0)
+		p.Phase = uint64(p.Gather) * uint64(1000+stream) / streams
+		for now := began; now < began.Add(4*p.Gather); now = now.Add(time.Second / 2) {
+			d.Blocks = append(d.Blocks, &shard.Block{ID: shard.BlockID(len(d.Blocks) + 1), Added: now, Upload: shard.Upload{Rows: 2000}})
+			if p.Jobs(&d, now, func(shard.BlockID) bool { return false })[0].Due > now {
+				continue
+			}
+			if last != 0 && now != last.Add(p.Gather) {
+				t.Errorf("stream %d gathered for %v", stream, time.Duration(now-last))
+			}
+			d.Blocks, last = nil, now
+			merges[time.Duration(now-began)]++
+		}
+	}
+	for at, n := range merges {
+		if n > 1 && at > Default.Fresh {
+			t.Errorf("%d streams were merged after %v", n, at)
+		}
+	}
+}
+
 func TestDeletesGatherForASearchUnlessOneIsAnnounced(t *testing.T) {
 	d := shard.Dataset{Deletes: []shard.Predicate{{Position: 6, Time: start}}}
 	for id := range shard.BlockID(200) {
