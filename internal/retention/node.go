@@ -214,7 +214,8 @@ func New(cfg Config, logger *slog.Logger, reg prometheus.Registerer) *Node {
 	if cfg.Hurry {
 		n.timing = hurryTiming
 	}
-	n.deleter.store, n.deleter.gap = cfg.Blobs, n.timing.deleteGap
+	// Each call goes to all blob nodes twice, so with many of those it waits for more company.
+	n.deleter.store, n.deleter.gap = cfg.Blobs, n.timing.deleteGap*time.Duration(min(1+cfg.BlobNodes/16, 5))
 	n.worker = worker.New(replay.Config{
 		Log: n.client.Clocked(), Blobs: cfg.Blobs, Layout: cfg.Layout, Name: cfg.Name, Hurry: cfg.Hurry, Logger: logger, Metrics: reg,
 	}, cfg.Members, worker.Everything)
