@@ -9,8 +9,10 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"regexp"
 	"runtime"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -21,9 +23,10 @@ import (
 )
 
 type options struct {
-	Shape   string        `default:"spans" enum:"spans,cdn" help:"The kind of event: ${enum}."`
-	Events  int           `default:"100000000" help:"How many the week has."`
-	Rounds  int           `default:"4" help:"Each opens every dashboard over every window. Late events and deletes come before the last."`
+	Shape   string        `default:"spans" enum:"spans,mesh,cdn" help:"The kind of event: spans of 40 services, a mesh of 300, or a CDN's logs."`
+	Events  int           `default:"100000000" help:"How many the week has. Give 0 if --dir has them already."`
+	Rounds  int           `default:"4" help:"Each opens every dashboard over every window."`
+	Check   bool          `default:"true" negatable:"" help:"Late events and deletes come before the last round, whose answers are then compared with plain scans."`
 	Pause   time.Duration `default:"1s" help:"Between two dashboards."`
 	Settle  time.Duration `default:"5m" help:"The longest wait for compactors, after the fill and after the first round."`
 	Panels  bool          `help:"Print each panel that takes over 250 ms."`
@@ -73,7 +76,7 @@ func (o *options) run(ctx context.Context) error {
 		if round < 2 {
 			err = r.settle(ctx)
 		}
-		if round == o.Rounds-1 && err == nil {
+		if round == o.Rounds-1 && o.Check && err == nil {
 			err = r.disturb(ctx)
 		}
 		if err == nil {
@@ -134,10 +137,15 @@ func (r *run) disturb(ctx context.Context) error {
 
 // A showing is one run of a panel.
 type showing struct {
-	sql    string
-	served bool
-	took   time.Duration
+	sql string
+	// covered is the percentage of its events that tables stand for.
+	covered int
+	took    time.Duration
 }
+
+func (s showing) isServed() bool { return s.covered >= 50 }
+
+var coverage = regexp.MustCompile(`Summaries: used for about (\d+) events.*Left to scan: about (\d+) events`)
 
 func (r *run) ask(ctx context.Context, sql string, usesKept bool) (rows []byte, err error) {
 	var answer struct{ Rows json.RawMessage }
@@ -158,7 +166,11 @@ func (r *run) explain(ctx context.Context, panels []string, length, bucket strin
 		if err != nil {
 			return nil, err
 		}
-		shown[i].served = bytes.Contains(plan, []byte("Summaries: used"))
+		if counts := coverage.FindSubmatch(plan); counts != nil {
+			used, _ := strconv.Atoi(string(counts[1])) // They are digits.
+			left, _ := strconv.Atoi(string(counts[2]))
+			shown[i].covered = 100 * used / max(used+left, 1)
+		}
 	}
 	return shown, nil
 }
@@ -201,7 +213,7 @@ func (r *run) round(ctx context.Context, round int) error {
 		if err != nil {
 			return err
 		}
-		fmt.Printf("before any query, tables serve %d of %d panels over the week\n", len(slices.DeleteFunc(slices.Clone(unasked), func(s showing) bool { return !s.served })), len(unasked))
+		fmt.Printf("before any query, tables serve %d of %d panels over the week\n", len(slices.DeleteFunc(slices.Clone(unasked), func(s showing) bool { return !s.isServed() })), len(unasked))
 	}
 	var all []showing
 	for _, w := range windows {
@@ -220,7 +232,7 @@ func (r *run) round(ctx context.Context, round int) error {
 		all = append(all, shown...)
 	}
 	fmt.Printf("round %d, all       %s\n", round+1, r.describe(all, false))
-	if round < r.Rounds-1 {
+	if round < r.Rounds-1 || !r.Check {
 		return nil
 	}
 	for _, s := range all {
@@ -237,13 +249,13 @@ func (r *run) describe(shown []showing, printsSlow bool) string {
 	var took []time.Duration
 	for _, s := range shown {
 		took = append(took, s.took)
-		if s.served {
+		if s.isServed() {
 			served++
 		}
 		if s.took <= quick {
 			inTime++
 		} else if printsSlow {
-			fmt.Printf("    %d ms, served %t: %s\n", s.took.Milliseconds(), s.served, s.sql)
+			fmt.Printf("    %d ms, %d%% covered: %s\n", s.took.Milliseconds(), s.covered, s.sql)
 		}
 	}
 	slices.Sort(took)

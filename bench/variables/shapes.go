@@ -18,7 +18,8 @@ type shape struct {
 }
 
 var shapes = map[string]shape{
-	"spans": {spanEvent, spanVariables, spanDashboards, "user_id"},
+	"spans": {system(40).event, system(40).variables, spanDashboards, "user_id"},
+	"mesh":  {system(300).event, system(300).variables, spanDashboards, "user_id"},
 	"cdn":   {cdnEvent, cdnVariables, cdnDashboards, "client"},
 }
 
@@ -27,9 +28,13 @@ func skewed(rng *rand.Rand, n int) int { return int(math.Pow(float64(n+1), rng.F
 
 func pick(rng *rand.Rand, values ...string) string { return values[skewed(rng, len(values))] }
 
-const services, operations, pods, people = 40, 15, 12, 500_000
+const operations, pods, people = 15, 12, 500_000
 
-func spanEvent(dst []byte, rng *rand.Rand, at int64) []byte {
+// A system sends spans from so many services.
+type system int
+
+func (s system) event(dst []byte, rng *rand.Rand, at int64) []byte {
+	services := int(s)
 	service, operation, failed := skewed(rng, services), skewed(rng, operations), rng.IntN(50) == 0
 	dst = fmt.Appendf(dst, `{"time":%d,"trace_id":"%016x","service":"s%d","operation":"s%d/op%d","pod":"s%d-%d-%d","version":"1.%d","env":"%s","region":"r%d",`,
 		at, rng.Uint64(), service, service, operation, service, at/86_400_000%100, rng.IntN(pods), (at/3_600_000+int64(service)*5)/40%100, pick(rng, "prod", "staging"), rng.IntN(6))
@@ -48,8 +53,8 @@ func spanEvent(dst []byte, rng *rand.Rand, at int64) []byte {
 	return fmt.Appendf(dst, `"kind":"client","db_system":"%s","db_table":"t%d"}`, pick(rng, "postgres", "redis", "mysql"), (service*3+skewed(rng, 6))%90)
 }
 
-func spanVariables(rng *rand.Rand) *strings.Replacer {
-	service := skewed(rng, services)
+func (s system) variables(rng *rand.Rand) *strings.Replacer {
+	service := skewed(rng, int(s))
 	return strings.NewReplacer("$service", fmt.Sprintf("'s%d'", service), "$operation", fmt.Sprintf("'s%d/op%d'", service, skewed(rng, operations)),
 		"$env", "'"+pick(rng, "prod", "staging")+"'", "$region", fmt.Sprintf("'r%d'", rng.IntN(6)), "$customer", fmt.Sprintf("'c%d'", skewed(rng, 200)))
 }
