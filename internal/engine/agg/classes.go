@@ -9,6 +9,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/wire"
 	"github.com/lanternwatch/shardlog/internal/engine/dict"
 	"github.com/lanternwatch/shardlog/internal/engine/vector"
+	"github.com/lanternwatch/shardlog/internal/exact"
 	"github.com/lanternwatch/shardlog/internal/sketch"
 	"github.com/lanternwatch/shardlog/internal/sql"
 )
@@ -18,7 +19,8 @@ import (
 
 // States is one aggregate's state in each of some classes. It is immutable.
 type States struct {
-	// decoded has counts, sums and extremes. Sketches stay encoded, and class i's ends at ends[i+1].
+	// decoded has counts, extremes and sums of small whole numbers. Other sums would take five times the memory,
+	// and a filter mostly wants few of them. So they stay encoded, as sketches do, and class i's ends at ends[i+1].
 	decoded Aggregator
 	encoded []byte
 	ends    []uint32
@@ -58,17 +60,23 @@ func AppendStates(dst []byte, a Aggregator, groups []uint32) (_ []byte, ok bool)
 func ReadStates(call *sql.Agg, data []byte, classes int) (*States, error) {
 	in := &Input{Reader: *wire.NewReader(data), Counted: true}
 	s := new(States)
+	const wholeSumBytes = 8
+	var skip func(*wire.Reader)
+	switch {
+	case call.Func == sql.AggApproxPercentile:
+		skip = sketch.SkipHistogram
+	case call.Func == sql.AggApproxCountDistinct:
+		skip = func(r *wire.Reader) { sketch.SkipDistinct(r, true) }
+	case call.Func == sql.AggSum && call.Arg.Op == sql.OpSlot && len(data) > wholeSumBytes*classes:
+		skip = exact.SkipSum
+	}
 	switch {
 	case classes > len(data) || len(data) > math.MaxUint32:
 		in.Fail()
-	case call.Func == sql.AggApproxPercentile || call.Func == sql.AggApproxCountDistinct:
+	case skip != nil:
 		s.encoded, s.ends = data, make([]uint32, classes+1)
 		for i := range classes {
-			if call.Func == sql.AggApproxPercentile {
-				sketch.SkipHistogram(&in.Reader)
-			} else {
-				sketch.SkipDistinct(&in.Reader, true)
-			}
+			skip(&in.Reader)
 			s.ends[i+1] = uint32(len(data) - in.Len())
 		}
 	default:
@@ -153,9 +161,14 @@ func (c ClassAdder) addStates(s *vector.Scanner, rows vector.Selection, groupOf 
 	}
 	groups, ends := s.GroupsOf(groupOf, rows), c.States.ends[s.Base:]
 	in, group := &Input{Counted: true}, []uint32{0}
+	sum, isSum := stateOf(c.Aggregator).(*summer)
 	for i, r := range rows {
 		in.Reader, group[0] = *wire.NewReader(c.States.encoded[ends[r]:ends[r+1]]), vector.GroupAt(groups, i)
-		c.Merge(in, group)
+		if isSum {
+			sum.sums.Merge(group[0], &in.Reader)
+		} else {
+			c.Merge(in, group)
+		}
 		if in.Done() != nil {
 			s.Err = dict.ErrMalformed
 			return
