@@ -262,11 +262,14 @@ func (l *shardLook) atDataset(d *worker.Dataset, now logtypes.Time) {
 	sets := make([]tableSet, len(d.SummarySets))
 	var jobs []plan.SummaryJob
 	drop, policy := shard.DropSummaries{Dataset: d.ID}, l.policy.SummariesOf(&d.Dataset, now)
+	policy.SparesDense = !d.WasWishedSince(summary.Demand, now.Add(-summary.DemandLasts))
+	spared := false
 	for i, set := range d.SummarySets {
 		sets[i] = (tableSet{SummarySet: set, tables: l.parse(set.Spec)})
 		if len(sets[i].tables) > 0 {
 			planned := policy.Plan(&d.Dataset, set, now)
 			sets[i].filled, jobs, drop.Blobs = planned.Filled, append(jobs, planned.Jobs...), append(drop.Blobs, blobsOf(planned.Drops)...)
+			spared = spared || planned.Spared
 		}
 	}
 	wishes := l.wishesOf(&d.Dataset, now)
@@ -277,7 +280,9 @@ func (l *shardLook) atDataset(d *worker.Dataset, now logtypes.Time) {
 			return err
 		})
 	}
-	if sample := l.policy.Summaries.Sample(&d.Dataset); sample != nil && len(drop.Sets) == 0 {
+	// Further tables are of no use if nearly all rows are spared.
+	isInVain := spared && !policy.HasHad(&d.Dataset, policy.DatasetRows, shard.Interval{To: now.Add(-policy.FinestLast)})
+	if sample := policy.Sample(&d.Dataset); sample != nil && len(drop.Sets) == 0 && !isInVain {
 		l.chooseTables(d, sample, sets, wishes, now)
 	}
 

@@ -8,7 +8,7 @@ import (
 // Each new dashboard may wish for a table, which has all history read. Over weeks of it that would keep half of the processors, the blob
 // nodes and their disks busy for as long as people open dashboards. So old history gets oldWishesBurst of jobs' time at once, and
 // then one in oldWishesShare of the processors. Later wishes meanwhile catch up, and share the rest of the pass.
-const oldWishesBurst, oldWishesShare = time.Minute, 8
+const oldWishesBurst, oldWishesShare = 10 * time.Minute, 8
 
 // A pacer bounds the time that some jobs take together.
 type pacer struct {

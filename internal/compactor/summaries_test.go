@@ -40,6 +40,8 @@ type summarized struct {
 	node    *Node
 	stop    func()
 	decoded map[shard.BlobID][]block.Row
+	// denseRate is the policy's, from the next restart on.
+	denseRate uint64
 }
 
 var summarizedID = shard.DatasetID{Tenant: 1, Name: "d"}
@@ -68,6 +70,7 @@ func (s *summarized) restart(eraseAfter time.Duration) {
 	var running sync.WaitGroup
 	n := New(s.cfg, slog.New(slog.DiscardHandler), nil)
 	n.policy.Erase, n.policy.Search.ShardRows, n.policy.Summaries.DatasetRows = eraseAfter, 0, 500
+	n.policy.Summaries.DenseRate = s.denseRate
 	running.Go(func() { _ = n.Run(ctx) })
 	s.node, s.stop = n, func() { cancel(); running.Wait() }
 	time.Sleep(tick)
@@ -319,6 +322,32 @@ func TestAWishIsFilledOverHistoryAndForgotten(t *testing.T) {
 		}
 		if unused := needless(sets, live); len(live) > 0 || len(unused) != len(sets)-1 {
 			t.Errorf("of %d sets, %d go once their wishes are unused", len(sets), len(unused))
+		}
+	})
+}
+
+func TestADenseStreamIsSummarizedOnlyWhileThatIsDemanded(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		s := newSummarized(t, 1)
+		defer func() { s.stop() }()
+		s.denseRate = 1
+		s.restart(time.Hour)
+		summarizes := func() bool {
+			began := logtypes.TimeOf(time.Now())
+			s.ingest(30)
+			return slices.ContainsFunc(s.dataset().Summaries, func(made *shard.Summary) bool { return made.Times.From >= began })
+		}
+		if summarizes() {
+			t.Error("nobody has asked for summaries")
+		}
+		_, err := s.client.Append(t.Context(), 0, &shard.WishTable{Dataset: summarizedID, Wish: shard.Wish{Spec: summary.Demand}})
+		s.must(err)
+		if !summarizes() {
+			t.Error("the demand was not met")
+		}
+		time.Sleep(summary.DemandLasts)
+		if summarizes() {
+			t.Error("the demand did not lapse")
 		}
 	})
 }

@@ -26,7 +26,7 @@ const (
 	leastWishLife = 36 * time.Hour
 	// All of a dataset's tables may take busyCost nanoseconds a row to make, or quietCost if it had fewer than busyRows in the last hour.
 	// Those for wishes may always take leastWishedCost.
-	busyCost, quietCost, leastWishedCost = 300, 800, 50
+	busyCost, quietCost, leastWishedCost = 300, 1500, 50
 	busyRows                             = 20 << 20
 	// A wish that did not fit is not tried again for declinedFor. The learned set is compared with the newest rows as often.
 	declinedFor = 6 * time.Hour
@@ -51,10 +51,11 @@ type wish struct {
 }
 
 func (k *keeper) wishesOf(d *shard.Dataset, now logtypes.Time) (live wishes) {
+	hasHours := len(d.Wishes()) > 0 && k.policy.Summaries.HasHours(d)
 	for _, w := range slices.Backward(d.Wishes()) {
 		life := min(max(2*time.Duration(w.Used-w.Made), leastWishLife), shard.WishLasts)
 		if table := k.parse(w.Spec); table != nil && now < w.Used.Add(life) {
-			live = append(live, wish{w.Spec, table, w.Made})
+			live = append(live, wish{w.Spec, table.InShard(hasHours), w.Made})
 		}
 	}
 	return live

@@ -22,6 +22,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/sql"
 	"github.com/lanternwatch/shardlog/internal/summary"
 	"github.com/lanternwatch/shardlog/internal/summary/summarytest"
+	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
 // summaryStage is a stage on which the test also makes summaries: of any cells and any blocks, as no compactor would.
@@ -333,6 +334,35 @@ func TestAQueryWishesForItsTableAndThenAnyValueIsServed(t *testing.T) {
 	if a := s.answer(fmt.Sprintf(panel, 2)); a.Stats.RowsScanned > 0 {
 		t.Errorf("%d rows were scanned for another value", a.Stats.RowsScanned)
 	}
+}
+
+func TestAPanelInInstalmentsWishesForItsTable(t *testing.T) {
+	t.Parallel()
+	s := newLongStage(t, 1, 0)
+	in := s.send(events(1, s.clock.Load())).shard
+	_, err := s.writer.Append(t.Context(), in, &shard.AddSummarySet{Dataset: s.id, Seen: s.snapshot(in).Position, Set: shard.SummarySet{Spec: summary.Set{}.Encode()}})
+	s.must(err)
+	if s.countInstalments(Request{SQL: bucketCounts}) == 0 {
+		t.Fatal("it had no instalments")
+	}
+	s.eventually("the table is wished for", func() bool { return len(s.snapshot(in).Wishes()) > 0 })
+}
+
+func TestNewPanelsOverManyRowsDemandSummaries(t *testing.T) {
+	t.Parallel()
+	s, in := settledStage(t)
+	isDemanded := func() bool { return s.snapshot(in).WasWishedSince(summary.Demand, 0) }
+	s.answer("SELECT count(*) FROM d")
+	if isDemanded() {
+		t.Fatal("a small panel has paid for summaries")
+	}
+	// The block has a size, but no rows to read. So the query fails, once it has earned its credit.
+	now := logtypes.Time(s.clock.Load())
+	huge := shard.Upload{Rows: 300 << 20, MinTime: now.Add(-time.Hour), MaxTime: now.Add(-time.Hour / 2)}
+	_, err := s.writer.Save(s.Context(), s.id, in, writer.Block{Bytes: []byte{0}, Upload: huge, Batches: make([]shard.Batch, 1)})
+	s.must(err)
+	_, _ = s.try(Request{SQL: "SELECT max(bytes) FROM d"})
+	s.eventually("summaries are demanded", isDemanded)
 }
 
 func TestALostSummaryCostsAScanAndIsDropped(t *testing.T) {

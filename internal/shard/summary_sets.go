@@ -136,6 +136,12 @@ func (d *Dataset) findWish(spec string) int {
 	return slices.IndexFunc(d.Wishes(), func(w Wish) bool { return w.Spec == spec })
 }
 
+// WasWishedSince reports whether a wish has a record of some time or later.
+func (d *Dataset) WasWishedSince(spec string, since logtypes.Time) bool {
+	i := d.findWish(spec)
+	return i >= 0 && d.Wishes()[i].Used >= since
+}
+
 // NeedsWish reports whether a WishTable is worth writing. It is not for a dataset that is too small for summaries,
 // nor for a wish that was written lately. Only a cluster at version 4 has sets, so it is false before that.
 func (d *Dataset) NeedsWish(spec string, now logtypes.Time) bool {

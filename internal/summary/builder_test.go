@@ -4,9 +4,12 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
+	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/engine"
+	"github.com/lanternwatch/shardlog/internal/sql"
 )
 
 func TestTheLargestTableGivesWayToTheMemoryBound(t *testing.T) {
@@ -41,6 +44,22 @@ func TestAKeyKeepsItsStringsThoughTheFirstClassesAllDiffer(t *testing.T) {
 			if got := classes.columns[column].Value(i); got != row.Fields["name"] {
 				t.Fatalf("class %d has %v, want %v", i, got, row.Fields["name"])
 			}
+		}
+	}
+}
+
+func TestAChartByTheHourGetsItsCellsInAThinShard(t *testing.T) {
+	const events = 2 << 20
+	day := sql.Range{Max: value.Day - 1}
+	by := func(classes, width int64) Set {
+		return Set{{Keys: Keys{{Field: "k", Detail: engine.Values}}, Width: width, size: size{1 << 19, 1 << 19, classes, 0, 4 * classes}}}
+	}
+	if plain := by(10, 0); plain.Serves(by(10, value.Hour).InShard(false)) || !plain.Serves(by(10, value.Hour).InShard(true)) {
+		t.Error("only summaries of hours give a table cells that nobody has wished for")
+	}
+	for classes, want := range map[int64]int64{100: 5 * value.Minute, 2000: value.Hour, 12_000: value.Hour, 100_000: value.Day, 450_000: 0} {
+		if got := by(classes, 5*value.Minute).InShard(false)[0].widthIn(day, events, 1, false); got != want {
+			t.Errorf("%d classes get cells of %v, want %v", classes, time.Duration(got), time.Duration(want))
 		}
 	}
 }

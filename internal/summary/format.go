@@ -142,14 +142,13 @@ func (c Choice) Sections() []Section {
 	return sections
 }
 
-// Work is about how many events could be scanned in the time that reading the table takes.
+// Work is about how many events could be scanned in the time that reading the table takes. Fetching and decoding a byte is about as dear as one.
 func (c Choice) Work() int64 {
-	const bytesPerEvent = 4
-	var bytes int64
+	work := int64(c.Classes)
 	for _, s := range c.Sections() {
-		bytes += s.Length
+		work += s.Length
 	}
-	return int64(c.Classes) + bytes/bytesPerEvent
+	return work
 }
 
 // Choices returns the tables that answer a need: the cheapest, and then each that has finer cells than all before it.

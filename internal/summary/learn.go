@@ -390,7 +390,7 @@ func (l *sampler) widen(wish Spec, fields []profile) Spec {
 			wish.Only = ""
 		}
 	}
-	if wish.HasCuts() && !slices.ContainsFunc(wish.Measures, Measure.isSketch) {
+	if wish.HasCuts() && !wish.hasSketch() {
 		if more := wish.Keys.with(l.base(fields)...); len(more) <= maxKeys && l.classesOf(more, wish.Only) <= fewClasses {
 			wish.Keys = more
 		}
@@ -402,7 +402,7 @@ func (l *sampler) widen(wish Spec, fields []profile) Spec {
 // unites reports whether one table for two is about as small as they are, and how many classes it has more than the larger.
 func (l *sampler) unites(a, b *Spec) (growth float64, pays bool) {
 	u := a.union(b)
-	if !u.fitsLimits() || a.Only != b.Only {
+	if !u.fitsLimits() || a.Only != b.Only || (a.Width == 0) != (b.Width == 0) {
 		return 0, false
 	}
 	classes := func(s *Spec) float64 { return float64(l.classesOf(s.Keys, s.Only)) }
@@ -411,9 +411,15 @@ func (l *sampler) unites(a, b *Spec) (growth float64, pays bool) {
 	// Nor may a table that is worth making be lost in one that is not.
 	most := min(max(8*smaller, fewClasses/2), float64(mostClassesOf(int64(l.sample.Header.Rows))))
 	for _, s := range []*Spec{a, b} {
-		if slices.ContainsFunc(s.Measures, Measure.isSketch) {
+		if s.hasSketch() {
 			most = min(most, 2*classes(s))
 		}
+	}
+	if a.Width != 0 { // Each cell has those classes, and the table is of no use once it is too large for such cells.
+		most = min(most, max(1.5*smaller, fewClasses/8))
+	}
+	if a.hasSketch() != b.hasSketch() { // Sketches are what makes a table too large to keep.
+		most = min(most, fewClasses/8)
 	}
 	if larger > most {
 		return 0, false

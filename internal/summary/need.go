@@ -156,11 +156,30 @@ func (n *Need) Wish(window int64) Set {
 			s.Keys, grain = s.Keys.with(a.keys...), sql.GCD(grain, a.grain)
 		}
 	}
-	if window > briefWindow && grain%value.Day != 0 {
+	switch {
+	case window == 0 || grain%value.Day == 0:
+	case window > briefWindow:
 		s.Width = widestCell(grain)
+	default:
+		s.Width = value.Hour // A chart is soon drawn over days, and then mostly by the hour.
 	}
 	s.tidy()
 	return Set{s}
+}
+
+// InShard returns a wish as it is to be met in a shard. If that has summaries of hours, cells of whole hours need no wish. Otherwise
+// its days have all the cells. Those get finer ones than hours only where they are cheap, and wishing does not change that.
+func (set Set) InShard(hasHours bool) Set {
+	set = slices.Clone(set)
+	for i := range set {
+		switch s := &set[i]; {
+		case hasHours && s.Width%value.Hour == 0:
+			s.Width = 0
+		case !hasHours && s.Width != 0:
+			s.Width = max(s.Width, value.Hour)
+		}
+	}
+	return set
 }
 
 // Thresholds returns a wish for just the need's cuts, or nil. Other queries are likely to use those beside other fields.

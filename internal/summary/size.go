@@ -17,10 +17,12 @@ const (
 	mostClasses, mostMeasureBytes = 1 << 20, 96 << 20
 	// A table gets finer cells than any query has asked for while that takes spareBytes an event.
 	spareBytes = 0.04
-	// A summary of a minute or less leaves out a table of over briefBytes an event. Writing and merging that would cost more than reading the events again for their hour.
-	briefBytes = 0.6
-	// A table has up to mostCells. In a day it may have cells of finestOfDay, if its classes then have finerClassEvents on average.
-	mostCells, finestOfDay, finerClassEvents = 60, 5 * value.Minute, 32
+	// A summary leaves out a table of over mostBytes an event. It would be hardly quicker to read than its events are to scan.
+	// One of a minute or less has briefBytes, since writing and merging more would cost more than reading the events again for their hour.
+	mostBytes, briefBytes = 0.8, 0.6
+	// A table has up to mostCells. In a day it may have more, down to finestOfDay. But a chart of a week reads them all, and one of
+	// a day is quick to scan. So a day has cells of under an hour only while they take finerBytes an event.
+	mostCells, finestOfDay, finerBytes = 60, 5 * value.Minute, 0.1
 )
 
 // cellWidths has the usual buckets of charts, or what divides them.
@@ -39,9 +41,9 @@ func widestCell(grain int64) int64 {
 	return 0
 }
 
-// hasCellsFor reports whether wishing for cells of a width would add nothing. Those of an hour need no wish, since hours have summaries of their own.
+// hasCellsFor reports whether wishing for cells of a width would add nothing.
 func (s *Spec) hasCellsFor(width int64) bool {
-	return width%value.Hour == 0 || s.Width != 0 && width%s.Width == 0
+	return width == 0 || s.Width != 0 && width%s.Width == 0
 }
 
 // size is what a table of one cell came to over so many events. It took some of them, and had single classes of only one.
@@ -62,7 +64,7 @@ func (s *Spec) bytesOf(events float64) float64 {
 		return 0
 	}
 	growth := s.size.classesOf(events) / float64(s.size.classes)
-	if slices.ContainsFunc(s.Measures, Measure.isSketch) {
+	if s.hasSketch() {
 		growth = max(growth, math.Sqrt(events/float64(s.size.events)))
 	}
 	return float64(s.size.bytes) * growth
@@ -82,14 +84,22 @@ func (s *Spec) widthIn(times sql.Range, events, least int64, hurry bool) int64 {
 			continue
 		}
 		each := float64(events) / float64(cells)
-		classes := float64(cells) * s.size.classesOf(each)
-		isSmall := classes <= float64(mostClassesOf(events))/2 && (cells <= mostCells || classes*finerClassEvents <= float64(events))
-		isWished := s.Width != 0 && width >= s.Width
-		if hurry || isSmall && (isWished || s.bytesOf(each) <= spareBytes*each) {
+		classes, bytes := float64(mostClassesOf(events))/2, spareBytes
+		switch {
+		case s.Width == 0:
+		case length == value.Day && width < value.Hour:
+			bytes = finerBytes
+		case width == max(s.Width, value.Hour): // Wider cells would not serve the wish at all.
+			classes, bytes = 2*classes, mostBytes
+		case width >= s.Width && width < value.Hour:
+			bytes = mostBytes
+		}
+		if hurry || float64(cells)*s.size.classesOf(each) <= classes && s.bytesOf(each) <= bytes*each {
 			return width
 		}
 	}
-	isLarge := length <= value.Minute && s.bytesOf(float64(events)) > briefBytes*float64(events)
+	bytes := s.bytesOf(float64(events)) / float64(events)
+	isLarge := bytes > mostBytes || length <= value.Minute && bytes > briefBytes
 	if !hurry && (isLarge || s.size.classesOf(float64(events)) > 2*float64(mostClassesOf(events))) {
 		return 0
 	}

@@ -8,6 +8,7 @@
 //	need.go     which tables can answer a plan
 //	measure.go  aggregates over expressions, as text
 //	learn.go    which tables to make, from rows and from wishes
+//	demand.go   the wish that has a busy dataset summarized at all
 //	builder.go  makes a summary, which is some tables in one blob, from blocks and from other summaries
 //	format.go   reads one
 package summary
@@ -81,6 +82,8 @@ type Spec struct {
 func (s *Spec) HasCuts() bool {
 	return slices.ContainsFunc(s.Keys, func(k engine.ClassKey) bool { return k.Detail == engine.Ranges })
 }
+
+func (s *Spec) hasSketch() bool { return slices.ContainsFunc(s.Measures, Measure.isSketch) }
 
 // covers reports whether the table can answer all that another can, apart from the widths of their cells.
 func (s *Spec) covers(other *Spec) bool {

@@ -38,6 +38,10 @@ type SummaryPolicy struct {
 	RemovedShare uint64
 	// The learned tables of a cell that lasts may take one in LearnedShare of its rows' bytes, if that is set.
 	LearnedShare uint64
+	// A cell is dense from DenseRate rows a second over all shards, if that is set. Those have most of a cluster's
+	// events, so they are not summarized while SparesDense is set, which is while queries don't repay that.
+	DenseRate   uint64
+	SparesDense bool
 
 	// heldFrom, unless it is zero, is the position from which deletes are far from being retired.
 	heldFrom logtypes.Position
@@ -48,7 +52,7 @@ var (
 	DefaultSummaries = SummaryPolicy{
 		Widths: []time.Duration{day, time.Hour, time.Minute}, FinestLast: 150 * time.Minute,
 		DatasetRows: 8 * MaxRows, CellRows: 2 * KeepRows, FinestRows: MaxRows, ListRows: KeepRows, PieceRows: MaxRows * 3 / 2, JobRows: 32 * MaxRows,
-		Quiet: 15 * time.Second, RemovedShare: 100, LearnedShare: 30,
+		Quiet: 15 * time.Second, RemovedShare: 100, LearnedShare: 30, DenseRate: 6000,
 	}
 	HurriedSummaries = SummaryPolicy{
 		Widths: []time.Duration{day, time.Hour, time.Minute, 10 * time.Second}, FinestLast: 40 * time.Second,
@@ -87,6 +91,21 @@ func (p *SummaryPolicy) HasHad(d *shard.Dataset, rows uint64, times shard.Interv
 		own += RowsIn(b, times)
 	}
 	return own >= p.InShard(d, rows, 1)
+}
+
+// HasHours reports whether nearly all of a shard's rows are dense enough for summaries of hours.
+func (p *SummaryPolicy) HasHours(d *shard.Dataset) bool {
+	var all, thin uint64
+	for _, b := range d.Blocks {
+		if !p.Lists(b) {
+			continue
+		}
+		all += uint64(b.Rows)
+		if b.MaxTime > b.MinTime.Add(time.Hour) && RowsIn(b, shard.Interval{From: b.MinTime, To: b.MinTime.Add(time.Hour)}) < p.CellRows {
+			thin += uint64(b.Rows)
+		}
+	}
+	return thin <= all/bulkShare
 }
 
 // Sample returns the block to learn a dataset's tables from, or nil if the dataset is too small to have any.
@@ -237,6 +256,8 @@ type SummaryPlan struct {
 	Drops []*shard.Summary
 	// Filled is set unless a cell that has ended lacks much.
 	Filled bool
+	// Spared is set if a dense cell was passed over.
+	Spared bool
 }
 
 // Plan looks at all of a set's cells.
@@ -339,6 +360,10 @@ func (p *summaryPlanner) deserves(c *cell) bool {
 	return max(c.rows, p.expectedRows(c)) >= least && c.times.From >= 0 && !isCut && !p.hasAged(c)
 }
 
+func (p *summaryPlanner) spares(c *cell) bool {
+	return p.SparesDense && p.DenseRate > 0 && p.expectedRows(c) >= p.InShard(p.dataset, p.DenseRate*uint64(p.Widths[c.tier]/time.Second), 1)
+}
+
 func (p *summaryPlanner) hasAged(c *cell) bool {
 	return c.tier == len(p.Widths)-1 && c.times.To.Add(p.FinestLast) <= p.now
 }
@@ -354,9 +379,10 @@ func (p *summaryPlanner) visit(c *cell) (isBusy bool) {
 			aged = append(aged, inner.own...)
 		}
 	}
-	jobs := len(p.plan.Jobs)
+	jobs, isSpared := len(p.plan.Jobs), p.spares(c)
+	p.plan.Spared = p.plan.Spared || isSpared
 	switch hasEnded := p.now >= c.times.To; {
-	case !p.deserves(c):
+	case isSpared || !p.deserves(c):
 		p.plan.Drops = append(p.plan.Drops, slices.DeleteFunc(slices.Clone(c.own), func(s *shard.Summary) bool { return !p.isSpent(s) })...)
 	case isBusy || isDivided && !hasEnded:
 		return isBusy

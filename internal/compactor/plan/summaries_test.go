@@ -250,3 +250,23 @@ func TestSummariesAreMadeAnewAsErasureComesToThem(t *testing.T) {
 		t.Errorf("%d of %d rows were read again, and there are %d summaries", r.read-read, r.saved, len(d.Summaries))
 	}
 }
+
+func TestOnlyThinTimesAreSummarizedWithoutDemand(t *testing.T) {
+	r := newSummaryRun(t)
+	thin, dense := r.now.Add(-3*day), r.now.Add(-2*day)
+	for minute := range 24 * time.Duration(60) {
+		r.save(Main, 100_000, thin.Add(minute*time.Minute), thin.Add((minute+1)*time.Minute))
+		r.save(Main, 1_000_000, dense.Add(minute*time.Minute), dense.Add((minute+1)*time.Minute))
+	}
+	r.save(Main, 1_000_000, r.now, r.now.Add(10*time.Second))
+	r.save(Main, 1_000_000, r.now.Add(10*time.Second), r.now.Add(20*time.Second))
+	r.now = r.now.Add(20 * time.Second)
+	for spares, want := range map[bool]int{true: 24, false: 24 + 24 + 1} {
+		p := DefaultSummaries
+		p.SparesDense = spares
+		planned := p.Plan(r.dataset(), new(shard.SummarySet), r.now.Add(time.Minute))
+		if len(planned.Jobs) != want || planned.Spared != spares || spares && planned.Jobs[0].Times.To != dense {
+			t.Errorf("sparing %v, there are %d jobs, want %d", spares, len(planned.Jobs), want)
+		}
+	}
+}

@@ -52,11 +52,12 @@ func (m *Manager) Expect(job *scan.Job, snapshots []scan.Snapshot) {
 	for _, plan := range viewedPlans(job.Plan) {
 		own := *job
 		own.Plan = plan
-		m.expect(&own, snapshots)
+		m.wish(&own, snapshots, m.expect(&own, snapshots))
 	}
 }
 
-func (m *Manager) expect(job *scan.Job, snapshots []scan.Snapshot) {
+// expect reports whether the query has come before.
+func (m *Manager) expect(job *scan.Job, snapshots []scan.Snapshot) (repeated bool) {
 	at := m.moment()
 	for _, q := range m.observe(job, snapshots, &coverer{coverage: func() policy.Coverage { return policy.Coverage{} }}) {
 		if q.set == nil {
@@ -65,12 +66,13 @@ func (m *Manager) expect(job *scan.Job, snapshots []scan.Snapshot) {
 		shards := sql.Map(q.snapshots, func(s scan.Snapshot) logtypes.Shard { return s.Shard })
 		m.withSet(q.set.setKey, shards, func(set *viewSet) {
 			if set == q.set && set.follows(shards, at.Now) {
-				set.remember(job.Plan, at)
-				q.repeated = true
+				_, isKnown := set.remember(job.Plan, at)
+				q.repeated, repeated = true, repeated || isKnown
 			}
 		})
 		if q.repeated {
 			m.admitLater(q)
 		}
 	}
+	return repeated
 }

@@ -65,7 +65,9 @@ func (m *Manager) banLater(set *viewSet, v *view) {
 func (m *Manager) scanGroups(ctx context.Context, job *scan.Job, snapshots []scan.Snapshot, queries []query, summaries *coverer) (scan.Result, error) {
 	var total scan.Result
 	var unserved []scan.Snapshot
-	m.wish(job, snapshots, slices.ContainsFunc(queries, func(q query) bool { return q.repeated }))
+	if !job.Hedge {
+		m.wish(job, snapshots, slices.ContainsFunc(queries, func(q query) bool { return q.repeated }))
+	}
 	keepsResults := false
 	for i := range queries {
 		q := &queries[i]

@@ -39,11 +39,14 @@ func (m *Manager) newCoverer(ctx context.Context, job *scan.Job, snapshots []sca
 	return c
 }
 
-func recentRows(now int64, snapshots []scan.Snapshot) (rows int64) {
-	recent := sql.Range{Min: now - policy.RecentRows, Max: now}
+func recentRows(now int64, snapshots []scan.Snapshot) int64 {
+	return rowsWithin(sql.Range{Min: now - policy.RecentRows, Max: now}, snapshots)
+}
+
+func rowsWithin(times sql.Range, snapshots []scan.Snapshot) (rows int64) {
 	for i := range snapshots {
-		for b := range snapshots[i].BlocksBetween(recent.Min, recent.Max) {
-			rows += scan.Part{Block: b, Within: recent}.Rows()
+		for b := range snapshots[i].BlocksBetween(times.Min, times.Max) {
+			rows += scan.Part{Block: b, Within: times}.Rows()
 		}
 	}
 	return rows
@@ -148,13 +151,14 @@ func (m *Manager) isShared(id shard.DatasetID, table summary.Set, plan *sql.Plan
 // wish tells compactors of the table that would answer a query, whether or not they have it. An alert has no use for
 // a table, but a threshold that it shares with another query says what panels will ask for.
 func (m *Manager) wish(job *scan.Job, snapshots []scan.Snapshot, repeated bool) {
-	if job.Hedge || !slices.ContainsFunc(snapshots, func(s scan.Snapshot) bool { return len(s.SummarySets) > 0 }) {
+	if !slices.ContainsFunc(snapshots, func(s scan.Snapshot) bool { return len(s.SummarySets) > 0 }) {
 		return
 	}
 	need, err := summary.NeedOf(job.Plan)
 	if err != nil {
 		return
 	}
+	m.demand(job, snapshots, repeated)
 	thresholds := need.Thresholds()
 	if thresholds != nil && m.isShared(job.Dataset, thresholds, job.Plan) {
 		m.wishFor(job.Dataset, snapshots, thresholds)
@@ -168,6 +172,24 @@ func (m *Manager) wish(job *scan.Job, snapshots []scan.Snapshot, repeated bool) 
 	}
 	if past := grid.Past(job.Plan.Range, job.Plan.Now); policy.Wishes(w) {
 		m.wishFor(job.Dataset, snapshots, need.Wish(past.Max-past.Min))
+	}
+}
+
+// demand has compactors summarize a dataset's dense times while its new queries repay that. A race loses only a little credit.
+func (m *Manager) demand(job *scan.Job, snapshots []scan.Snapshot, repeated bool) {
+	now := m.cfg.Now()
+	credit, _ := m.credits.Get(job.Dataset)
+	if !repeated && m.limits.IsLong(job.Plan) {
+		credit = credit.Earn(rowsWithin(job.Plan.Range, snapshots), recentRows(now.UnixNano(), snapshots), now)
+		m.credits.Put(job.Dataset, credit, 1)
+	}
+	if !credit.Pays(now) {
+		return
+	}
+	for i := range snapshots {
+		if s := &snapshots[i]; len(s.SummarySets) > 0 && !s.WasWishedSince(summary.Demand, logtypes.TimeOf(now).Add(-policy.DemandEvery)) {
+			m.write(note{job.Dataset, s.Shard, summary.Demand}, &shard.WishTable{Dataset: job.Dataset, Wish: shard.Wish{Spec: summary.Demand}})
+		}
 	}
 }
 

@@ -96,6 +96,7 @@ type Manager struct {
 	waiting     waiting
 	notes       notes
 	askers      *memo.Map[askedTable, asker]
+	credits     *memo.Map[shard.DatasetID, policy.Credit]
 
 	// open ends when Run does, which then waits for background.
 	open       context.Context
@@ -128,6 +129,7 @@ func New(cfg Config, logger *slog.Logger) *Manager {
 		SearchRows: m.limits.SearchRows, DeletedRows: m.limits.DeletedRows, Counts: &m.counts, Logger: logger,
 	})
 	m.notes.pending, m.askers = map[note]bool{}, memo.New[askedTable, asker](policy.MaxTablesAsked)
+	m.credits = memo.New[shard.DatasetID, policy.Credit](policy.MaxTablesAsked)
 	m.sets = map[setKey]*viewSet{}
 	m.grouping.Store(new(place.NewGrouping(1, cfg.Hurry)))
 	slots := cfg.CPU.Slots()

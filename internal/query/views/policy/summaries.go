@@ -65,6 +65,26 @@ func Wishes(w Wish) bool {
 	return w.Shared || isCheap && (w.Repeated || !w.HasThreshold)
 }
 
+// A Credit is the time until which a dataset's new queries have paid for the summarizing of its new events. Only those count, since a
+// query that comes again has a view. journal/summaries-on-demand.md has the figures.
+type Credit struct{ until time.Time }
+
+const (
+	// An event's tables cost as much as scansOfTables scans of it.
+	scansOfTables = 40
+	// Summaries are demanded each DemandEvery, while the credit is as long as compactors heed one demand for.
+	DemandEvery, leastCredit, mostCredit = 5 * time.Minute, 15 * time.Minute, 24 * time.Hour
+)
+
+// Earn takes in a new query that tables could answer, with the rows of its window and the dataset's RecentRows.
+func (c Credit) Earn(rows, recent int64, now time.Time) Credit {
+	worth := min(float64(rows)/scansOfTables/float64(max(recent, busyRows))*float64(RecentRows), float64(mostCredit))
+	return Credit{now.Add(min(max(c.until.Sub(now), 0)+time.Duration(worth), mostCredit))}
+}
+
+// Pays reports whether summaries are to be demanded.
+func (c Credit) Pays(now time.Time) bool { return c.until.Sub(now) >= leastCredit }
+
 // AuditedPart returns all of a summary's times, or if it has too many rows to scan, a part that its table may have as a cell. random is not negative.
 func AuditedPart(cell sql.Range, rows, random int64) sql.Range {
 	const mostRows = 1 << 23
