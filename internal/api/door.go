@@ -3,6 +3,7 @@ package api
 import (
 	"bytes"
 	"encoding/json"
+	"io"
 	"net/http"
 	"slices"
 	"strings"
@@ -47,7 +48,7 @@ func (s *server) newDoor() *door {
 	return &door{
 		server: s, route: s.meter(ingestRoute), refusal: append(text, '\n'),
 		refused: s.requests.WithLabelValues(ingestRoute, string(apierr.OverLimit)),
-		taken:   counter("door_batches_total", "Small batches that were served as soon as they were read, past the general HTTP server."),
+		taken:   counter("door_batches_total", "Batches that were served as soon as they were read, past the general HTTP server."),
 		paced:   counter("paced_refusals_total", "Refusals that were held back, so that they leave the node time for batches."),
 	}
 }
@@ -110,7 +111,8 @@ func (d *door) Take(h *fasthttp.RequestHeader) func(httpserver.Call) {
 				return nil, err
 			}
 			return d.Writes.Ingest(c.Context, ingestTenant(grant), ingest.Request{
-				Dataset: name, Key: key, Format: format, Encoding: encoding, Body: bytes.NewReader(c.Body), Length: int64(len(c.Body)),
+				Dataset: name, Key: key, Format: format, Encoding: encoding,
+				Body: io.MultiReader(bytes.NewReader(c.Body), c.Rest), Length: int64(len(c.Body)) + c.Rest.N,
 			})
 		}, writeErrorOf)
 	}

@@ -15,12 +15,14 @@ import (
 
 	"github.com/lanternwatch/shardlog/client/affinity"
 	"github.com/lanternwatch/shardlog/internal/base/beat"
+	"github.com/lanternwatch/shardlog/internal/base/socket"
 )
 
 // For a small batch net/http costs as much as all the rest of an ingest node's work, and an overloaded node refuses several
 // requests for each that it serves. So a node looks at each request before net/http does, and answers on the spot those
 // that it refuses, and plain batches. That takes a small HTTP/1.1 request that has come in one piece, on a connection
-// that has been served before or that comes during an overload. Any other goes on to the handler untouched. See journal/fleet-collapse.md.
+// that has been served before or that comes during an overload. Without TLS, a batch of any size will do if the kernel has all
+// the rest of it, so the door never waits for a sender. Any other goes on to the handler untouched. See journal/fleet-collapse.md.
 
 // A Door answers some requests in the handler's place. It is safe for concurrent use.
 // Its methods that get a header must neither wait nor keep that.
@@ -91,13 +93,15 @@ var doorways = sync.Pool{New: func() any {
 	return d
 }}
 
-// readWhole reports whether data is exactly one request, after whose reply the connection simply goes on.
-func (d *doorway) readWhole(data []byte) bool {
+// readStart reports whether data has the header of a request and nothing past its body, and whether the connection
+// simply goes on after its reply. It returns as much of the body as there is.
+func (d *doorway) readStart(data []byte) (body []byte, ok bool) {
 	d.source.Reset(data)
 	d.reader.Reset(&d.source)
 	h := &d.header
-	return h.Read(d.reader) == nil && h.IsHTTP11() && !h.ConnectionClose() && len(h.Peek("Expect")) == 0 && len(h.Peek("Transfer-Encoding")) == 0 &&
-		h.ContentLength() > 0 && h.ContentLength() == d.reader.Buffered()+d.source.Len()
+	ok = h.Read(d.reader) == nil && h.IsHTTP11() && !h.ConnectionClose() && len(h.Peek("Expect")) == 0 && len(h.Peek("Transfer-Encoding")) == 0
+	body = data[len(data)-d.reader.Buffered()-d.source.Len():]
+	return body, ok && h.ContentLength() > 0 && h.ContentLength() >= len(body)
 }
 
 // replyStart is a reply up to the end of a line of its header.
@@ -183,23 +187,30 @@ type verdict struct {
 	serve     func(Call)
 	key       string
 	body      []byte
+	// rest is how much more of the body the kernel has.
+	rest int
 }
 
 func (c *headerConn) judge(request []byte) verdict {
 	d := doorways.Get().(*doorway)
 	defer doorways.Put(d)
-	if !d.readWhole(request) {
+	body, ok := d.readStart(request)
+	if !ok {
 		return verdict{}
 	}
 	h := &d.header
-	isProxied := len(h.Peek(waitedHeader)) > 0
-	if refusal, refused := c.door.Refuse(h); refused {
-		return verdict{refusal: refusal.reply(), isProxied: isProxied}
+	isProxied, rest := len(h.Peek(waitedHeader)) > 0, h.ContentLength()-len(body)
+	if rest == 0 {
+		if refusal, refused := c.door.Refuse(h); refused {
+			return verdict{refusal: refusal.reply(), isProxied: isProxied}
+		}
+	} else if isProxied || c.Conn != net.Conn(c.dated) || socket.Unread(c.dated.tcp) != rest {
+		return verdict{}
 	}
 	if isProxied || len(h.Peek(arrivedHeader)) > 0 || len(h.Peek(sinceOpenHeader)) > 0 { // These date the request.
 		return verdict{}
 	}
-	return verdict{serve: c.door.Take(h), key: string(h.Peek("Idempotency-Key")), body: request[len(request)-h.ContentLength():]}
+	return verdict{serve: c.door.Take(h), key: string(h.Peek("Idempotency-Key")), body: body, rest: rest}
 }
 
 // answer returns io.EOF once it has sent the connection's last reply.

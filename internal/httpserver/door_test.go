@@ -11,6 +11,7 @@ import (
 	"runtime"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -195,6 +196,8 @@ type doorRig struct {
 	shut     func(context.Context)
 	conn     net.Conn
 	replies  *bufio.Reader
+	// handled counts the requests that have reached the handler.
+	handled atomic.Int64
 }
 
 func newDoorRig(t *testing.T, serve func(Call)) *doorRig {
@@ -202,7 +205,11 @@ func newDoorRig(t *testing.T, serve func(Call)) *doorRig {
 	if err != nil {
 		t.Fatal(err)
 	}
-	r := &doorRig{T: t, server: New(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { _, _ = io.Copy(io.Discard, r.Body) }), 0, nil, slog.New(slog.DiscardHandler))}
+	r := &doorRig{T: t}
+	r.server = New(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		r.handled.Add(1)
+		_, _ = io.Copy(io.Discard, request.Body)
+	}), 0, nil, slog.New(slog.DiscardHandler))
 	r.shut = SetDoor(r.server, testDoor{serve}, new(LameDuck))
 	listener, _, err := NewCoalescingListener(tcp.(*net.TCPListener), nil)
 	if err != nil {
@@ -305,5 +312,49 @@ func TestAServerThatStopsAnswersTheCallsAtItsDoor(t *testing.T) {
 	}
 	if reply := r.reply(); reply.StatusCode != http.StatusAccepted {
 		t.Errorf("got %s", reply.Status)
+	}
+}
+
+func TestTheDoorTakesALongerBatchOnlyIfAllOfItHasArrived(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux tells")
+	}
+	body := strings.Repeat(post("/served", "", "a"), 3*bufferBytes/50) // Whatever is left of it would get replies.
+	taken, bodies := post("/taken", "", body), make(chan string, 1)
+	var toRead atomic.Int64
+	r := newDoorRig(t, func(c Call) {
+		rest, _ := io.ReadAll(io.LimitReader(c.Rest, toRead.Load()))
+		bodies <- string(c.Body) + string(rest)
+	})
+	// One write of this size is one packet.
+	write := func(text string) {
+		if _, err := io.WriteString(r.conn, text); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for _, n := range []int{len(body), 0, 100, len(body)} {
+		toRead.Store(int64(n))
+		write(taken)
+		if reply := r.reply(); reply.StatusCode != http.StatusAccepted {
+			t.Fatalf("after the door had read %d more bytes: %s", n, reply.Status)
+		}
+		if got := <-bodies; !strings.HasPrefix(body, got) || len(got) < n {
+			t.Fatalf("the door read %d more bytes, and has %q", n, got)
+		}
+	}
+	handled := r.handled.Load()
+	write(taken[:len(taken)-1])
+	for r.handled.Load() == handled && len(bodies) == 0 {
+		time.Sleep(time.Millisecond)
+	}
+	write(taken[len(taken)-1:])
+	if reply := r.reply(); reply.StatusCode != http.StatusOK {
+		t.Errorf("a request that had yet to arrive got %s", reply.Status)
+	}
+}
+
+func TestABodysRestThatIsCutShortFails(t *testing.T) {
+	if _, err := io.ReadAll(&Rest{io.LimitedReader{R: strings.NewReader("a"), N: 2}}); err != io.ErrUnexpectedEOF {
+		t.Errorf("got %v", err)
 	}
 }

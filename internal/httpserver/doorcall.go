@@ -13,10 +13,23 @@ import (
 type Call struct {
 	// Context is like that of a request that the handler gets.
 	Context context.Context
-	// Body is good until the call returns.
+	// Body and then Rest are the request's body, which has arrived whole. They are good until the call returns.
 	Body []byte
+	Rest *Rest
 	// Reply takes a small reply, which is sent then.
 	Reply http.ResponseWriter
+}
+
+// Rest is the N bytes of a body that the kernel still has.
+type Rest struct{ io.LimitedReader }
+
+// Read never lets a part pass for the whole.
+func (r *Rest) Read(p []byte) (int, error) {
+	n, err := r.LimitedReader.Read(p)
+	if err == io.EOF && r.N > 0 {
+		err = io.ErrUnexpectedEOF
+	}
+	return n, err
 }
 
 // keptReply is a Call's Reply.
@@ -58,14 +71,18 @@ func (c *headerConn) serve(v verdict) error {
 		c.dated.coalescing.conn.OnHangUp(cancel) // net/http keeps a goroutine reading for that.
 		defer c.dated.coalescing.conn.OnHangUp(nil)
 	}
-	v.serve(Call{x.within(ctx), v.body, reply})
+	rest := &Rest{io.LimitedReader{R: c.Conn, N: int64(v.rest)}}
+	v.serve(Call{x.within(ctx), v.body, rest, reply})
+	if rest.N > 0 {
+		_, _ = io.Copy(io.Discard, rest) // If that fails, some is left.
+	}
 
 	status := cmp.Or(reply.status, http.StatusOK)
 	x.addHint(status)
 	if why := c.door.duck.Cordoned(); why != "" {
 		reply.header.Set(CordonHeader, why)
 	}
-	isLast := c.door.isShut.Load() || c.door.duck.Stopping() || !c.renew() || c.server.crowded() && c.door.mayClose()
+	isLast := rest.N > 0 || c.door.isShut.Load() || c.door.duck.Stopping() || !c.renew() || c.server.crowded() && c.door.mayClose()
 	if isLast {
 		reply.header.Set("Connection", "close")
 	}

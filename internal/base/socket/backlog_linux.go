@@ -3,6 +3,7 @@ package socket
 import (
 	"syscall"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -20,6 +21,19 @@ func infoOf(socket syscall.Conn) (info unix.TCPInfo) {
 
 // Backlog returns how many connections wait for a TCP listener to accept them, or zero if that is unknown.
 func Backlog(listener syscall.Conn) int { return int(infoOf(listener).Unacked) }
+
+// Unread returns how many bytes a connection's reader would get without waiting, or zero if that is unknown.
+func Unread(conn syscall.Conn) (bytes int) {
+	if raw, err := conn.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { // A closed one has none.
+			var count int32
+			if _, _, errno := unix.RawSyscall(unix.SYS_IOCTL, fd, unix.SIOCINQ, uintptr(unsafe.Pointer(&count))); errno == 0 {
+				bytes = int(count)
+			}
+		})
+	}
+	return bytes
+}
 
 // Silence returns how long a TCP connection's peer has sent nothing, and whether it has closed its side.
 func Silence(conn syscall.Conn) (lasted time.Duration, peerLeft bool) {
