@@ -266,6 +266,7 @@ func (n *node) beCompactor() error {
 }
 
 func (n *node) beRetention() error {
+	n.spareCollections()
 	blobs, err := n.connectBlobs()
 	if err != nil {
 		return err
