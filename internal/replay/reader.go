@@ -222,6 +222,13 @@ func (r *Reader) Fresh(ctx context.Context, s logtypes.Shard, id shard.DatasetID
 	return r.AtLeast(ctx, s, id, committed)
 }
 
+// Poll is log.Log.Poll, within half of askTimeout so that Fresh has time for the rest.
+func (r *Reader) Poll(ctx context.Context, shards []logtypes.Shard) []logtypes.Position {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout/2)
+	defer cancel()
+	return r.cfg.Log.Poll(ctx, shards)
+}
+
 // AtLeast returns a snapshot at or above a committed position. siblings name
 // datasets of the same tenant that Snapshot.Sibling should have.
 func (r *Reader) AtLeast(ctx context.Context, s logtypes.Shard, id shard.DatasetID, pos logtypes.Position, siblings ...string) (snap *Snapshot, err error) {

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/query/scan"
 	"github.com/lanternwatch/shardlog/internal/query/views/meta"
@@ -134,12 +135,16 @@ func (a *advance) hold(fresh bool) (held *heldSnapshots, err error) {
 	ctx, cancel := context.WithTimeout(a.ctx, a.job.ReadTimeout)
 	defer cancel()
 	held = new(heldSnapshots)
-	for _, id := range a.shards {
+	ends := make([]logtypes.Position, len(a.shards))
+	if fresh {
+		ends = a.cfg.Shards.Poll(ctx, a.shards)
+	}
+	for i, id := range a.shards {
 		var s *replay.Snapshot
-		if fresh {
+		if fresh && ends[i] == 0 {
 			s, err = a.cfg.Shards.Fresh(ctx, id, a.set.dataset)
 		} else {
-			s, err = a.cfg.Shards.AtLeast(ctx, id, a.set.dataset, 0)
+			s, err = a.cfg.Shards.AtLeast(ctx, id, a.set.dataset, ends[i])
 		}
 		if err != nil {
 			return held, err

@@ -70,7 +70,7 @@ type published struct {
 	landed   []*state.Build
 	// advancing, takingDeletes and widens say more of that step. advanceHeld is set while an advance waits for a careful builder.
 	advancing, takingDeletes, widens, advanceHeld bool
-	advanceBegan                                  time.Time
+	advanceBegan, tookDeletes                     time.Time
 	lastAdvanceTook                               time.Duration
 	widening                                      policy.Widening
 	// announced has blocks whose rows are to be fetched ahead. stopFetching is nil unless that is under way.
@@ -128,7 +128,7 @@ func (mt *maintainer) wakeBuilders() {
 	}
 }
 
-// hasten asks for an advance at once. It needs set.mu, as do the next five.
+// hasten asks for an advance at once. It needs set.mu, as do the next seven.
 func (mt *maintainer) hasten() {
 	mt.urgent = true
 	mt.wake()
@@ -185,9 +185,16 @@ func (mt *maintainer) record(s logtypes.Shard, c state.Change) {
 }
 
 func (mt *maintainer) wakeIfDue() {
-	if mt.limits.IsDue(mt.backlog, len(mt.active)) {
+	if mt.isDue() {
 		mt.wake()
 	}
+}
+
+// isDue leaves a stream of deletes for a query or the next periodic advance, since one search of the blocks finds the rows of many.
+func (mt *maintainer) isDue() bool {
+	b := mt.backlog
+	b.Deletes = b.Deletes && time.Since(mt.tookDeletes) >= policy.DeleteGap
+	return mt.limits.IsDue(b, len(mt.active))
 }
 
 // makeWay interrupts a long step for an advance that all of the set's queries are waiting for. It needs set.mu.
@@ -289,6 +296,9 @@ func (mt *maintainer) next() (s *step, work func() error) {
 	mt.advanceHeld = guarded && (order.AdvanceHeld || order.Kind == policy.Advance)
 	switch {
 	case order.Kind == policy.Advance && !guarded:
+		if mt.backlog.Deletes {
+			mt.tookDeletes = at.Now
+		}
 		mt.advancing, mt.advanceBegan, mt.takingDeletes, mt.urgent, mt.backlog = true, at.Now, mt.backlog.Deletes, false, policy.Backlog{}
 		backfilled := mt.backfilled
 		mt.backfilled, work = nil, func() error { return s.advance(backfilled) }
@@ -314,7 +324,7 @@ func (mt *maintainer) isGuarded() (guarded bool) {
 func (mt *maintainer) status(at policy.Moment) policy.Status {
 	s := mt.current()
 	return policy.Status{
-		Urgent: mt.urgent || mt.limits.IsDue(mt.backlog, len(mt.active)), Guarded: mt.isGuarded(),
+		Urgent: mt.urgent || mt.isDue(), Guarded: mt.isGuarded(),
 		Repairing: s.IsRepairing(), Tidying: len(mt.untidy) > 0, Backfills: int(mt.backfills.Load()), BuildsWait: mt.builds.isBusy,
 		Flow: s.DescribeFlow, Gaps: s.GapsInFlow, Room: func() policy.Room { return mt.room(mt.pace.Rate(), at) },
 	}

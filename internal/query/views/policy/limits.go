@@ -145,6 +145,8 @@ const (
 	// A delete reaches a dataset's shards within milliseconds. Taking it in from all of them
 	// at once lets more panes subtract its rows, so an advance tries for that a few times.
 	DeleteTries, DeletePause = 5, 10 * time.Millisecond
+	// Deletes that come within DeleteGap of the last that were taken in call for no advance of their own.
+	DeleteGap = time.Second
 	// QuickRead is how long a step waits for a blob or the log, and PatientRead how long one does that no query waits for.
 	QuickRead, PatientRead = time.Second, 8 * time.Second
 	// LongStep is more than the scheduler takes for a short job.
