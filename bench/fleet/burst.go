@@ -38,6 +38,7 @@ type burstCommand struct {
 	Partitions  int           `default:"8192" help:"How far the dataset grows, and the cluster's shards."`
 	Batches     float64       `default:"4000" help:"Batches a second in the burst."`
 	WideQueries float64       `default:"12" help:"Queries a second over all of its partitions."`
+	Panels      int           `default:"1" help:"How many different queries those are."`
 	CalmQueries float64       `default:"108" help:"Queries a second of the other tenants."`
 	Deletes     float64       `default:"5" help:"Deletes a second, over all of its partitions."`
 	Expiring    bool          `help:"Give the dataset a retention, and each batch an event that expires within a minute."`
@@ -121,7 +122,7 @@ func (b *burstCommand) Run(ctx context.Context) error {
 		fmt.Printf(" %s=%.1f", role, after.Roles[role].CPUSeconds-before.Roles[role].CPUSeconds)
 	}
 	fmt.Println()
-	return errors.Join(r.ask(ctx, &r.wide), r.mistake)
+	return errors.Join(r.ask(ctx, &r.wide, 0), r.mistake)
 }
 
 func (r *burstRun) resize(ctx context.Context, partitions int) error {
@@ -160,10 +161,10 @@ func (r *burstRun) load(ctx context.Context, length time.Duration, batchesPerSec
 		})
 	}
 	pace("batches", batchesPerSecond, func(i int) error { return r.send(ctx, &r.wide, i) })
-	pace("wide queries", r.WideQueries, func(int) error { return r.ask(ctx, &r.wide) })
+	pace("wide queries", r.WideQueries, func(i int) error { return r.ask(ctx, &r.wide, i%r.Panels) })
 	pace("deletes", r.Deletes, func(i int) error { return r.delete(ctx, i) })
 	pace("calm batches", calmTenants, func(i int) error { return r.send(ctx, &r.calm[i%calmTenants], i) })
-	pace("calm queries", r.CalmQueries, func(i int) error { return r.ask(ctx, &r.calm[i%calmTenants]) })
+	pace("calm queries", r.CalmQueries, func(i int) error { return r.ask(ctx, &r.calm[i%calmTenants], 0) })
 	pacers.Wait()
 }
 
@@ -206,9 +207,12 @@ func (r *burstRun) delete(ctx context.Context, i int) error {
 }
 
 // ask checks that the answer has every batch that was acknowledged before it, and only whole batches that were sent.
-func (r *burstRun) ask(ctx context.Context, t *burstTenant) error {
-	least := t.saved.Load()
-	reply, err := r.client.Call(ctx, &cluster.Request{Method: http.MethodPost, Path: "/v1/query", Token: t.token, Body: []byte(burstQuery)})
+func (r *burstRun) ask(ctx context.Context, t *burstTenant, panel int) error {
+	least, query := t.saved.Load(), burstQuery
+	if panel > 0 {
+		query = strings.Replace(query, "< 0", fmt.Sprint("< 0 AND duration_ms > ", -panel), 1)
+	}
+	reply, err := r.client.Call(ctx, &cluster.Request{Method: http.MethodPost, Path: "/v1/query", Token: t.token, Body: []byte(query)})
 	var answer struct{ Rows [1][1]int64 }
 	if err == nil {
 		err = json.Unmarshal(reply.Body, &answer)

@@ -27,6 +27,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 
 	"github.com/lanternwatch/shardlog/internal/admit/budget"
 	"github.com/lanternwatch/shardlog/internal/admit/limit"
@@ -227,6 +228,7 @@ type Node struct {
 	unpruned    *memo.Map[queryKind, time.Time]
 	fieldHints  *memo.Map[shard.DatasetID, fieldHints]
 	spaced      *memo.Map[tenantText, *spacedQuery]
+	allowances  *memo.Map[TenantID, *rate.Limiter]
 	// splitKinds has when each kind of query last ran out of memory.
 	splitKinds *memo.Map[queryKind, time.Time]
 }
@@ -269,6 +271,7 @@ func New(cfg Config, logger *slog.Logger, registry prometheus.Registerer) (*Node
 		fieldHints:  memo.New[shard.DatasetID, fieldHints](maxGuesses),
 		unpruned:    memo.New[queryKind, time.Time](maxGuesses),
 		spaced:      memo.New[tenantText, *spacedQuery](maxSpacedBytes),
+		allowances:  memo.New[TenantID, *rate.Limiter](maxGuesses),
 		splitKinds:  memo.New[queryKind, time.Time](maxGuesses),
 		rowsPerNode: spread.DefaultRowsPerNode, firstInstalmentRows: firstRows,
 	}

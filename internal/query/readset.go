@@ -20,6 +20,9 @@ import (
 func (e *execution) readAll(ctx context.Context, allowPartial bool) (*leaf.Reply, error) {
 	id, layout := e.req.Dataset, e.node.layout
 	span, guessed := e.node.spans.Get(id)
+	if err := e.admitWidth(span); err != nil {
+		return nil, err
+	}
 	// With ifWhole, a node that is asked for all of the guessed shards scans them only if
 	// they prove to be the whole dataset. Otherwise it just reports the true span, and all
 	// shards are then read at once. That is used when there is no guess, and one shard is

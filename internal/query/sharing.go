@@ -21,7 +21,7 @@ import (
 const (
 	// A query over at least spacedShards begins once in spacePerShard for each, and at least once in longestSpace.
 	spacedShards                = 256
-	spacePerShard, longestSpace = 250 * time.Microsecond, time.Second
+	spacePerShard, longestSpace = time.Millisecond, time.Second
 	// A larger answer than maxSharedBytes is not shared, since its copies would count against no budget.
 	maxSharedBytes = 128 << 10
 	maxSpacedBytes = 4 << 20
