@@ -191,9 +191,10 @@ func (mt *maintainer) wakeIfDue() {
 }
 
 // isDue leaves a stream of deletes for a query or the next periodic advance, since one search of the blocks finds the rows of many.
+// A build would be spoiled by that advance, and so does not wait for it.
 func (mt *maintainer) isDue() bool {
 	b := mt.backlog
-	b.Deletes = b.Deletes && time.Since(mt.tookDeletes) >= policy.DeleteGap
+	b.Deletes = b.Deletes && (time.Since(mt.tookDeletes) >= policy.DeleteGap || slices.ContainsFunc(mt.active, (*view).awaitsBuild))
 	return mt.limits.IsDue(b, len(mt.active))
 }
 
