@@ -20,6 +20,8 @@ The home lists each delete and replacement of a dataset that takes samples, with
 
 A delete bars only the range of times that the dataset's shards had. The first form barred everything up to the delete's own time, and two tests of the contract showed what that cost: a sender that lagged lost samples that it had never sent.
 
+Since [FLT3](bugs/flt3-a-delete-bars-samples-that-it-never-took.md), a sample that matches is left out only if a lookup finds that the delete took it, and deleted samples do leave tombstones. That also ended most of the 503s below.
+
 The screen comes after the upload. Between it and the append there is then only one round trip, in which another delete could void the block again.
 
 A sender's `Idempotency-Key` is new if it was first used after the removal. A UUIDv7 says so itself. The home remembers 4,096 others and never forgets one, since a forgotten key would look new. Past that, only a UUIDv7 is new. The home also keeps [bounds on the keys that it has not listed](bugs/onc2-an-old-key-passed-for-new.md).

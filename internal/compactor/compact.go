@@ -390,7 +390,7 @@ func (t *task) fetch(ctx context.Context, j *plan.Job) ([]*block.Block, error) {
 	return slices.DeleteFunc(opened, func(b *block.Block) bool { return b == nil }), nil
 }
 
-func (t *task) merge(ctx context.Context, j plan.Job, opened []*block.Block, decodedBytes int64) (outputs []*block.Block, cuts []int64, deleted []block.Mark, err error) {
+func (t *task) merge(ctx context.Context, j plan.Job, opened []*block.Block, decodedBytes int64) (outputs []*block.Block, cuts []int64, deleted *block.Traces, err error) {
 	inputs, visible := make([]block.MergeInput, len(opened)), 0
 	for i, b := range opened {
 		drop, err := t.hidden(ctx, j.Inputs[i], b.Header, b)
@@ -405,7 +405,7 @@ func (t *task) merge(ctx context.Context, j plan.Job, opened []*block.Block, dec
 	if decodedBytes > t.cfg.MemoryBytes { // which only a single block can be
 		return nil, nil, nil, errTooLarge
 	}
-	deleted, err = t.deletedMarks(ctx, j.Inputs, inputs)
+	deleted, err = t.deletedTraces(ctx, j.Inputs, inputs)
 	if err != nil {
 		return nil, nil, nil, err
 	}

@@ -12,9 +12,9 @@ import (
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
-// deletedMarks returns the marks of the rows that a merge drops for the deletes of the last key window: see shard/tombstones.go.
-func (t *task) deletedMarks(ctx context.Context, listed []*shard.Block, inputs []block.MergeInput) (marks []block.Mark, _ error) {
-	if !slices.ContainsFunc(listed, func(b *shard.Block) bool { return b.HasIDs && len(t.snap.DeletesFor(b)) > 0 }) {
+// deletedTraces returns those of the rows that a merge drops for the deletes of the last key window: see shard/tombstones.go.
+func (t *task) deletedTraces(ctx context.Context, listed []*shard.Block, inputs []block.MergeInput) (*block.Traces, error) {
+	if !slices.ContainsFunc(listed, func(b *shard.Block) bool { return t.snap.LeavesTraces(b) && len(t.snap.DeletesFor(b)) > 0 }) {
 		return nil, nil
 	}
 	var window time.Duration
@@ -25,10 +25,11 @@ func (t *task) deletedMarks(ctx context.Context, listed []*shard.Block, inputs [
 	if err != nil {
 		return nil, err
 	}
+	traces := new(block.Traces)
 	for i, in := range inputs {
 		deletes := t.snap.DeletesFor(listed[i])
 		firstRecent := slices.IndexFunc(deletes, func(d shard.Predicate) bool { return d.Time >= horizon })
-		if !listed[i].HasIDs || len(in.Drop) == 0 || firstRecent < 0 {
+		if !t.snap.LeavesTraces(listed[i]) || len(in.Drop) == 0 || firstRecent < 0 {
 			continue
 		}
 		deleted := engine.RowSet(in.Drop)
@@ -39,16 +40,12 @@ func (t *task) deletedMarks(ctx context.Context, listed []*shard.Block, inputs [
 		if err != nil {
 			return nil, err
 		}
-		err = in.Block.EachMark(in.Block.All(), in.Block.Get, func(row int, mark block.Mark) {
-			if hasRow(deleted, row) && !hasRow(longGone, row) {
-				marks = append(marks, mark)
-			}
-		})
+		err = traces.Add(in.Block, func(row int) bool { return hasRow(deleted, row) && !hasRow(longGone, row) })
 		if err != nil {
 			return nil, err
 		}
 	}
-	return marks, nil
+	return traces, nil
 }
 
 // checkMarks fails unless a merge has kept the mark of each row that it has kept. An event whose mark is lost would count twice.

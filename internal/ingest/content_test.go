@@ -166,3 +166,29 @@ func TestALookAtARepeatLeavesItsBodyToTheRequest(t *testing.T) {
 		t.Error("the next request gets the buffer that has this one's body")
 	}
 }
+
+// BUF1. A node frees a large body once it has its block. A shipper's request also has its text, which a later look parses.
+func TestALookAtALargeRepeatFindsItsEventsAfterItsBodyIsFreed(t *testing.T) {
+	const rows = 9
+	text := strings.Repeat(`{"text":"`+strings.Repeat("x", maxKeptBytes/(rows-1))+`"}`+"\n", rows)
+	n := newCluster(t).node(Config{})
+	held, r := n.memory.Reserve(acme.ID), request("k", text)
+	defer held.Release()
+	r.Text = []byte(text)
+	b := newBatch(t.Context(), acme, shard.DatasetID{Tenant: acme.ID, Name: "logs"}, &r, held)
+	b.queueTimeout, b.Keyed, b.isRepeat = time.Hour, true, true
+	if err := readBody(&b.sent, &r); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := n.build(t.Context(), []*batch{b}); err != nil || b.sent.data != nil {
+		t.Fatalf("the build left %d bytes of the body: %v", len(b.sent.data), err)
+	}
+	repeat, release, err := n.buildRepeat(t.Context(), b)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer release()
+	if repeat.Block.Upload.Rows != rows {
+		t.Errorf("the look found %d events, want %d", repeat.Block.Upload.Rows, rows)
+	}
+}

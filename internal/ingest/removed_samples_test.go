@@ -15,9 +15,9 @@ import (
 	"github.com/lanternwatch/shardlog/internal/clock/clocktest"
 	"github.com/lanternwatch/shardlog/internal/event/samples"
 	"github.com/lanternwatch/shardlog/internal/idempotency"
+	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/shard"
-	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // removals take the series "a" from the dataset. All but the first take everything, and leave no events.
@@ -279,13 +279,42 @@ func TestAKeyFromAFastClockIsNewOnlyOnce(t *testing.T) {
 	}
 }
 
-func TestADeleteBarsNoSeriesThatTheDatasetNeverHad(t *testing.T) {
-	isolate.ExpectFailure(t, "FLT3", isolate.Limits{}, func(t *testing.T) {
+// FLT3.
+func TestADeleteBarsNoSampleThatTheDatasetNeverHad(t *testing.T) {
+	for _, where := range []string{"id IN ('a', 'b')", "true"} {
 		simtime.Test(t, func(t *testing.T) {
 			d, old := newSpreadDataset(t), time.Now().Add(-time.Minute)
-			d.wantSaved(d.n, "", old, 1, "a")
-			d.deleteWhere("id IN ('a', 'b')")
-			d.wantSaved(d.n, "", old, 1, "b")
+			d.wantSaved(d.n, "", old, 2, "a", "c")
+			d.wantSaved(d.n, "", old.Add(2*time.Second), 2, "a", "c")
+			d.deleteWhere(where)
+			time.Sleep(time.Second)
+			for range 2 { // A retry of what was saved after the delete is saved too.
+				d.wantSaved(d.n, "", old, 1, "a", "b")
+				d.wantSaved(d.n, "", old.Add(time.Second), 2, "a", "b")
+			}
 		})
+	}
+}
+
+// FLT3. Until the home has heard that all shards have a delete, that bars all that it matches.
+func TestADeleteSucceedsOnlyOnceItIsNarrowed(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		d, old := newSpreadDataset(t), time.Now().Add(-time.Minute)
+		d.wantSaved(d.n, "", old, 1, "a")
+		d.log.SetHook(func(_ context.Context, call logtest.Call) error {
+			record, _ := shard.Decode(call.Record)
+			if _, narrows := record.(*shard.NarrowRemoval); narrows {
+				return log.ErrUnavailable
+			}
+			return nil
+		})
+		const where = "id IN ('a', 'b')"
+		if _, err := d.n.Delete(keyed(t, where), acme, Deletion{Dataset: "logs", Where: where, Key: where, Force: true}); !apierr.Is(err, apierr.Unavailable) {
+			t.Errorf("the delete got %v", err)
+		}
+		d.log.SetHook(nil)
+		d.deleteWhere(where)
+		time.Sleep(time.Second)
+		d.wantSaved(d.n, "", old, 1, "a", "b")
 	})
 }

@@ -44,7 +44,7 @@ func (n *Node) stripTombstones(ctx context.Context, v worker.View) (failure erro
 		whole := slices.DeleteFunc(slices.Clone(d.Tombstones()), func(t *shard.Tombstone) bool { return !t.IsWhole() })
 		for len(whole) > 0 && ctx.Err() == nil && (failure != nil || time.Since(began) < choreLimit/2) {
 			count, rows := firstGroup(whole)
-			failure = errors.Join(failure, n.strip(ctx, v.Shard, d.ID, whole[:count], rows))
+			failure = errors.Join(failure, n.strip(ctx, v, d.ID, whole[:count], rows))
 			whole = whole[count:]
 		}
 	}
@@ -59,17 +59,17 @@ func firstGroup(whole []*shard.Tombstone) (count int, rows int64) {
 	return count, rows
 }
 
-func (n *Node) strip(ctx context.Context, s logtypes.Shard, id shard.DatasetID, group []*shard.Tombstone, rows int64) error {
+func (n *Node) strip(ctx context.Context, v worker.View, id shard.DatasetID, group []*shard.Tombstone, rows int64) error {
 	weight := min(rows*strippedRowBytes+buildBytes, n.imageBytes)
 	if err := n.images.Acquire(ctx, weight); err != nil {
 		return err
 	}
 	defer n.images.Release(weight)
-	last, err := n.client.StripTombstones(ctx, id, s, group)
+	last, err := n.client.StripTombstones(ctx, id, v.Shard, group, v.KeyWindow)
 	if err == nil && group[0].IsWhole() {
 		n.stripped.Add(float64(len(group)))
 	}
-	return errors.Join(err, n.worker.Reader.Await(ctx, s, last))
+	return errors.Join(err, n.worker.Reader.Await(ctx, v.Shard, last))
 }
 
 // joinTombstones has a dataset's small tombstones made into one. Each merge that drops a deleted row leaves one, so a tenant
@@ -77,7 +77,7 @@ func (n *Node) strip(ctx context.Context, s logtypes.Shard, id shard.DatasetID, 
 func (n *Node) joinTombstones(ctx context.Context, v worker.View, d worker.Dataset) {
 	if group := joinable(d.Tombstones(), v.KeyWindow); group != nil && n.client.ClusterVersion() >= version.V5 {
 		n.start(ctx, chore{"strip", v.Shard, d.ID}, func(ctx context.Context) error {
-			return n.strip(log.Unhurried(ctx), v.Shard, d.ID, group, int64(len(group))*smallMarks)
+			return n.strip(log.Unhurried(ctx), v, d.ID, group, int64(len(group))*smallMarks)
 		})
 	}
 }
@@ -90,7 +90,7 @@ func joinable(all []*shard.Tombstone, window time.Duration) []*shard.Tombstone {
 	byPart, width := map[logtypes.Time][]*shard.Tombstone{}, logtypes.Time(max(window/partsOfWindow, 1))
 	var group []*shard.Tombstone
 	for _, t := range all {
-		if part := t.Deleted / width; !t.IsWhole() && !t.Blob.IsUnstored() && t.Rows < smallMarks {
+		if part := t.Deleted / width; !t.IsWhole() && !t.IsSamples() && !t.Blob.IsUnstored() && t.Rows < smallMarks {
 			byPart[part] = append(byPart[part], t)
 			if len(byPart[part]) > len(group) {
 				group = byPart[part]

@@ -38,7 +38,7 @@ type AskBlocks struct {
 	Dataset     DatasetID
 	First, Last int64
 
-	// Found is an Excerpt, with the tombstones that meet those times.
+	// Found is an Excerpt, with the tombstones that meet those times. Its Retired has the deletes that AsExpired needs.
 	Found Dataset
 	// Horizon is as in AskForgotten.
 	Horizon logtypes.Time
@@ -54,6 +54,7 @@ func (q *AskBlocks) answer(m *Machine) {
 	d := m.catalog.lookup(q.Dataset)
 	q.Found = d.Excerpt(slices.Collect(d.BlocksBetween(q.First, q.Last)))
 	q.Found.tombstones.set(without(d.Tombstones(), func(t *Tombstone) bool { return t.Times.Last < q.First || q.Last < t.Times.First }))
+	q.Found.Retired = d.deletesOf(q.Found.Tombstones())
 	q.Horizon = m.horizon(cmp.Or(m.memories[q.Dataset], &memory{}), m.catalog.KeyWindow)
 }
 

@@ -100,6 +100,7 @@ package shard
 //     matches nothing; the events that senders have repeated since a rollback. Those, NoteRepeated (105) and
 //     ForgetRepeated (106) are laid out in `rollback_repeated.go`.
 //   - 56, in StripTombstones, from version 5: Nothing, and its inputs are stripped already.
+//   - 57, in dataset, from version 5: For each tombstone, the position above which deletes waited for its expired block, or zero.
 //   - 59, in NoteSamples; dataset, from version 5: The bounds on the keys of samples that the home does not list.
 //   - 60, in Configure, PutRule, PutDashboard, NoteCall: The bits of what the call sets (existence, partitions,
 //     retention, autoscale, erase_within, equal_requests, derived, weight; all for a drop, a rule or a dashboard), and

@@ -65,7 +65,7 @@ func (d *Dataset) sections() []codec.Section {
 			})
 		}),
 		codec.Optional(tagHastened, d.Hastened != 0, func(c *codec.Codec) { codec.Number(c, &d.Hastened) }),
-		d.doubtedFieldsSection(), d.vintageSection(), d.historySection(), d.originSection(), d.hasIDsSection(), d.tombstonesSection(), d.protectionSection(), d.repeatedSection(), d.unlistedKeysSection(),
+		d.doubtedFieldsSection(), d.vintageSection(), d.historySection(), d.originSection(), d.hasIDsSection(), d.tombstonesSection(), d.deletedAfterSection(), d.protectionSection(), d.repeatedSection(), d.unlistedKeysSection(),
 		codec.Optional(tagEmptiedBy, d.emptiedBy != 0, func(c *codec.Codec) { codec.Number(c, &d.emptiedBy) }),
 	)
 	all = append(all, d.summarySections()...)

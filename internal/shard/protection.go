@@ -10,9 +10,9 @@ import (
 	"github.com/lanternwatch/shardlog/internal/idempotency"
 )
 
-// Samples have no marks, and so no tombstones. A removal's condition and its time stand for them instead. The home
-// keeps those as long as it would a tombstone, and a writer screens each block of samples against them. Every shard
-// voids a block whose screen is from before the last removal or change of settings that it has had.
+// Samples have no marks, and are not looked up as they are saved. So the home keeps each removal's condition and its
+// time for as long as it would a tombstone, and a writer screens each block of samples against them. It looks up only what
+// matches. Every shard voids a block whose screen is from before the last removal or change of settings that it has had.
 //
 // All of this needs cluster version 5. journal/deleted-samples.md has the alternatives.
 
@@ -92,6 +92,13 @@ const (
 
 // BarsSamples reports whether it may bar any.
 func (b Bar) BarsSamples() bool { return b != BarsNone && b != BarsTables }
+
+// IsTraced reports whether the dataset's blocks and tombstones have all the samples that a removal bars. They have once
+// it is narrowed, since every shard then has had it. But a rollback has lost some of what a repeat by positions must bar.
+func (r *Removals) IsTraced(removal RecentRemoval) bool {
+	isRepeat := func(other RecentRemoval) bool { return other.Position == removal.Position && other.Bars == BarsTables }
+	return removal.Taken.From != Always.From && !slices.ContainsFunc(r.Recent, isRepeat)
+}
 
 // changeProtection gives change a copy, whose slices it must not change in place.
 func (d *Dataset) changeProtection(change func(*protection)) {

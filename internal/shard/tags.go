@@ -54,6 +54,7 @@ const (
 	tagProtection         codec.Tag = 54
 	tagRepeated           codec.Tag = 55
 	tagJoins              codec.Tag = 56
+	tagDeletedAfter       codec.Tag = 57
 	tagUnlistedKeys       codec.Tag = 59
 	tagSets               codec.Tag = 60
 	tagConfirms           codec.Tag = 61

@@ -10,6 +10,8 @@ import (
 // A hidden row shows that its event was deleted, so that a retry does not bring it back. When such a row leaves the
 // live blocks, its mark stays in a tombstone for a key window. Only lookups read tombstones.
 //
+// A sample has no mark, and leaves its series' id and its time: see block.Traces.
+//
 // A compaction writes those of the rows that it drops. A block that a record removes unread is its own tombstone, until
 // a StripTombstones swaps it for its marks. Ids belong to a dataset's incarnation, so a drop leaves none.
 // The window goes by the shard's service, as a key's does, so it takes an EndTombstones to end it.
@@ -24,6 +26,9 @@ type Tombstone struct {
 	Deleted logtypes.Time
 	// WholeSince is the position that removed the block, as long as Upload is that block with all of its values. Otherwise it is zero.
 	WholeSince logtypes.Position
+	// DeletedAfter is set in a whole one whose block expired. It then stands only for the rows
+	// of the deletes between there and WholeSince: see AsExpired. It needs cluster version 5.
+	DeletedAfter logtypes.Position
 }
 
 // Tombstones returns the dataset's, in the order that they were made.
@@ -43,14 +48,62 @@ func (b *Block) AsTombstone(at logtypes.Position, deleted logtypes.Time) *Tombst
 	return &Tombstone{Upload: b.Upload, Times: b.Times(), Deleted: deleted, WholeSince: at}
 }
 
-// bury disposes of a block that leaves without being rewritten. One that has expired leaves no tombstone even if
-// a delete waits for it, since that would shut out the events that only expired too.
+// LeavesTraces reports whether a block's deleted rows need a tombstone.
+func (d *Dataset) LeavesTraces(b *Block) bool {
+	return b.HasIDs || b.IsSamples() && d.protection != nil
+}
+
+// bury disposes of a block that leaves without being rewritten. One that has expired needs a tombstone only if a delete may have rows in it.
 func (c *Catalog) bury(d *Dataset, b *Block) {
-	if b.HasIDs && !d.whollyExpired(b) {
-		d.tombstones.set(append(d.Tombstones(), b.AsTombstone(c.Position, c.Time)))
+	t, hasMatches := b.AsTombstone(c.Position, c.Time), b.Vector != nil && b.Vector.Rows > 0
+	switch deletes := d.DeletesFor(b); {
+	case !d.LeavesTraces(b):
+		t = nil
+	case !d.whollyExpired(b):
+	case d.protection == nil || len(deletes) == 0 || !hasMatches && d.FirstUnsearched(b) == nil:
+		t = nil
+	case hasMatches:
+		t.Deleted, t.DeletedAfter = deletes[len(deletes)-1].Time, b.Stamp
+	default:
+		t.Deleted, t.DeletedAfter = deletes[len(deletes)-1].Time, max(b.Stamp, b.SearchedThrough())
+	}
+	if t != nil {
+		d.tombstones.set(append(d.Tombstones(), t))
 	} else {
 		c.Garbage = append(c.Garbage, Garbage{b.Blob, c.Position})
 	}
+}
+
+// waitedFor reports whether a delete had yet to be applied to the tombstone's block when that expired.
+func (t *Tombstone) waitedFor(p *Predicate) bool {
+	return t.DeletedAfter != 0 && t.DeletedAfter < p.Position && p.Position < t.WholeSince
+}
+
+// deletesOf returns those that any of some tombstones waitedFor. postponeErasure keeps them.
+func (d *Dataset) deletesOf(tombstones []*Tombstone) (deletes []Retired) {
+	expired := without(tombstones, func(t *Tombstone) bool { return t.DeletedAfter == 0 })
+	if len(expired) == 0 {
+		return nil
+	}
+	deletes = slices.Clone(d.Retired)
+	for _, p := range d.Deletes {
+		deletes = append(deletes, Retired{Predicate: p})
+	}
+	return slices.DeleteFunc(deletes, func(r Retired) bool {
+		return !slices.ContainsFunc(expired, func(t *Tombstone) bool { return t.waitedFor(&r.Predicate) })
+	})
+}
+
+// AsExpired takes a tombstone with a DeletedAfter, of an AskBlocks.Found. It returns its block, without an ID, and a dataset
+// in which that has the deletes that it had when it expired.
+func (d *Dataset) AsExpired(t *Tombstone) (*Block, *Dataset) {
+	then := &Dataset{Expiry: Expiry{t.WholeSince, t.MaxTime + 1}}
+	for _, r := range d.Retired {
+		if t.waitedFor(&r.Predicate) {
+			then.Deletes = append(then.Deletes, r.Predicate)
+		}
+	}
+	return &Block{Upload: t.Upload, Stamp: t.DeletedAfter}, then
 }
 
 // addTombstones may append in place, as addBlock does.
@@ -239,6 +292,15 @@ func (d *Dataset) tombstonesSection() codec.Section {
 		})
 		if c.Decoding() {
 			d.tombstones.set(all)
+		}
+	})
+}
+
+// deletedAfterSection follows tombstonesSection.
+func (d *Dataset) deletedAfterSection() codec.Section {
+	return codec.Optional(tagDeletedAfter, slices.ContainsFunc(d.Tombstones(), func(t *Tombstone) bool { return t.DeletedAfter != 0 }), func(c *codec.Codec) {
+		for _, t := range d.Tombstones() {
+			codec.Number(c, &t.DeletedAfter)
 		}
 	})
 }

@@ -44,8 +44,8 @@ func (c *Client) CopyDelete(ctx context.Context, record shard.Delete, home Resul
 		record.BeforeHistory = bounds[to]
 		return c.copyDelete(ctx, to, record, home.First != 0)
 	})
-	if record.DropVersion == 0 {
-		c.narrowRemoval(ctx, record.Dataset, positions)
+	if err == nil && record.DropVersion == 0 {
+		err = c.narrowRemoval(ctx, record.Dataset, positions)
 	}
 	return positions, err
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -13,8 +14,8 @@ import (
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
-// A lookup reads a dataset's blocks to learn whether some events are saved. This file has what the two kinds
-// share: lookup_marks.go looks for marks, and lookup_values.go for equal rows. A lookup that can't finish fails.
+// A lookup reads a dataset's blocks to learn whether some events are saved. This file has what the kinds share:
+// lookup_marks.go looks for marks, lookup_values.go for equal rows and lookup_samples.go for deleted samples. A lookup that can't finish fails.
 
 const (
 	// smallBlockBytes is the size up to which a block is read at once, and not part by part.
@@ -42,9 +43,11 @@ type storedBlock struct {
 	position logtypes.Position
 	// horizon is the time before which the key windows of the shard's deletes have ended.
 	horizon logtypes.Time
-	// tombstone is nil for a live block. Otherwise Block has only its Upload, and all rows are of deleted events.
+	// tombstone is nil for a live block, and for one that expired while deletes waited for it. Otherwise Block has only its Upload, and all rows are of deleted events.
 	tombstone *shard.Tombstone
 }
+
+func (b storedBlock) isStripped() bool { return b.tombstone != nil && !b.tombstone.IsWhole() }
 
 func (b storedBlock) times() shard.TimeRange {
 	if b.tombstone != nil {
@@ -97,29 +100,39 @@ func (c *Client) searchBlocks(ctx context.Context, id shard.DatasetID, search bl
 // listBlocks returns those of some shards' blocks and tombstones that meet a range of times. With an error, it has the other shards'.
 func (c *Client) listBlocks(ctx context.Context, id shard.DatasetID, home shard.Settings, shards []logtypes.Shard, times shard.TimeRange) ([]storedBlock, error) {
 	lists := make([][]storedBlock, len(shards))
-	err := ForEach(shards, func(i int, at logtypes.Shard) error {
-		q := shard.AskBlocks{Dataset: id, First: times.First, Last: times.Last}
-		position, err := shard.Ask(ctx, c.Log, at, &q)
-		if err != nil {
-			return err
-		}
-		tombstones, horizon := q.Found.Tombstones(), deleteHorizon(q.Horizon, c.KeyWindow)
-		isReplaced := q.Found.Settings.Generation < home.Generation // and the shard has yet to hear
-		for _, b := range slices.Backward(q.Found.Blocks) {
-			if !isReplaced {
-				lists[i] = append(lists[i], storedBlock{b, &q.Found, at, position, horizon, nil})
-			} else if b.HasIDs {
-				tombstones = append(tombstones, b.AsTombstone(position, horizon))
-			}
-		}
-		for _, t := range tombstones {
-			if t.Deleted >= horizon {
-				lists[i] = append(lists[i], storedBlock{&shard.Block{Upload: t.Upload}, &q.Found, at, position, horizon, t})
-			}
-		}
-		return nil
+	err := ForEach(shards, func(i int, at logtypes.Shard) (err error) {
+		lists[i], err = c.listShard(ctx, id, home, at, times, c.KeyWindow)
+		return err
 	})
 	return slices.Concat(lists...), err
+}
+
+func (c *Client) listShard(ctx context.Context, id shard.DatasetID, home shard.Settings, at logtypes.Shard, times shard.TimeRange, window time.Duration) (list []storedBlock, _ error) {
+	q := shard.AskBlocks{Dataset: id, First: times.First, Last: times.Last}
+	position, err := shard.Ask(ctx, c.Log, at, &q)
+	if err != nil {
+		return nil, err
+	}
+	tombstones, horizon := q.Found.Tombstones(), deleteHorizon(q.Horizon, window)
+	isReplaced := q.Found.Settings.Generation < home.Generation // and the shard has yet to hear
+	for _, b := range slices.Backward(q.Found.Blocks) {
+		if !isReplaced {
+			list = append(list, storedBlock{b, &q.Found, at, position, horizon, nil})
+		} else if b.HasIDs {
+			tombstones = append(tombstones, b.AsTombstone(position, horizon))
+		}
+	}
+	for _, t := range tombstones {
+		switch {
+		case t.Deleted < horizon:
+		case t.DeletedAfter != 0:
+			b, then := q.Found.AsExpired(t)
+			list = append(list, storedBlock{b, then, at, position, horizon, nil})
+		default:
+			list = append(list, storedBlock{&shard.Block{Upload: t.Upload}, &q.Found, at, position, horizon, t})
+		}
+	}
+	return list, nil
 }
 
 // An openBlock is a storedBlock whose header has been read.
@@ -144,15 +157,22 @@ func (c *Client) openBlock(ctx context.Context, b storedBlock) (*openBlock, erro
 		header, err := block.ReadHeader(data)
 		return &openBlock{b, header, get}, err
 	}
-	data, err := get(0, int64(b.Bytes))
-	if err != nil {
-		return nil, err
-	}
-	whole, err := block.Open(data)
+	whole, err := c.readWhole(ctx, b)
 	if err != nil {
 		return nil, err
 	}
 	return &openBlock{b, whole.Header, whole.Get}, nil
+}
+
+func (c *Client) readWhole(ctx context.Context, b storedBlock) (*block.Block, error) {
+	if b.Blob.IsUnstored() {
+		return nil, errMarksLost
+	}
+	data, err := c.Blobs.Get(ctx, b.Blob.Name(b.shard), 0, int64(b.Bytes))
+	if err != nil {
+		return nil, err
+	}
+	return block.Open(data)
 }
 
 // awaitTurn must precede the decoding of so many rows. Call done after it.

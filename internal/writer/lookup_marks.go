@@ -126,7 +126,7 @@ func (c candidates) passing(filter *block.MarkFilter) (left candidates) {
 // rowsIn returns the spans of a block in which they would be, and counts their rows.
 func (c candidates) rowsIn(b *openBlock) (spans []block.Span, rows int) {
 	h := b.header
-	if len(c.timeless) > 0 || b.tombstone != nil && !b.tombstone.IsWhole() {
+	if len(c.timeless) > 0 || b.isStripped() {
 		return []block.Span{h.All()}, h.Rows
 	}
 	for _, m := range c.timed {

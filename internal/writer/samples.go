@@ -60,8 +60,7 @@ func (c *Client) screenSamples(ctx context.Context, id shard.DatasetID, b *Block
 	}
 	s := c.knowledge(id).samples.Load()
 	if s != nil && s.noteFor(b) == nil {
-		conflicts, err = c.applyScreen(ctx, s, b)
-		if conflicts == nil && err == nil {
+		if found, err := c.applyScreen(ctx, s, b); err == nil && found.isClear() {
 			record.Screened = &shard.Screened{Through: s.at, Version: s.Version}
 			return nil, nil
 		}
@@ -74,7 +73,11 @@ func (c *Client) screenSamples(ctx context.Context, id shard.DatasetID, b *Block
 		note := s.noteFor(b)
 		if note == nil {
 			record.Screened = &shard.Screened{Through: s.at, Version: s.Version}
-			return c.applyScreen(ctx, s, b)
+			found, err := c.applyScreen(ctx, s, b)
+			if err != nil || found.held != nil {
+				return found.held, err
+			}
+			return nil, c.refuseRemoved(ctx, id, b, found)
 		}
 		note.Unlisted.AnyPlain = !s.TakesSamples && c.mayHaveHadSamples(ctx, s)
 		if _, err := c.Append(ctx, c.Layout.Home(id), note); err != nil {
@@ -120,25 +123,26 @@ func (c *Client) recentRemovals(ctx context.Context, id shard.DatasetID) (shard.
 	return q, at, err
 }
 
-// narrowRemoval follows a delete that all of its shards have. Should it fail, the delete only bars more samples.
-func (c *Client) narrowRemoval(ctx context.Context, id shard.DatasetID, positions Positions) {
+// narrowRemoval follows a delete that all of its shards have. Until it has succeeded, the delete also bars samples that it never took.
+func (c *Client) narrowRemoval(ctx context.Context, id shard.DatasetID, positions Positions) error {
 	if len(positions) < 2 || !c.Protects() {
-		return
+		return nil
 	}
 	record := shard.NarrowRemoval{Dataset: id, Delete: positions[c.Layout.Home(id)]}
 	isWide := func(r shard.RecentRemoval) bool {
 		return r.Position == record.Delete && r.Bars.BarsSamples() && r.Taken.From == shard.Always.From
 	}
 	if home, _, err := c.recentRemovals(ctx, id); err != nil || !slices.ContainsFunc(home.Recent, isWide) {
-		return
+		return err
 	}
 	answers, err := c.removalsIn(ctx, id, slices.Collect(maps.Keys(positions)))
 	for _, q := range answers {
 		record.Times.AddAll(q.SampleTimes)
 	}
 	if err == nil {
-		_, _ = c.Append(ctx, c.Layout.Home(id), &record)
+		_, err = c.Append(ctx, c.Layout.Home(id), &record)
 	}
+	return err
 }
 
 // readSampleScreen keeps the criteria of an earlier screen, which may be nil.
@@ -206,65 +210,89 @@ func heldAcross(b *Block, r shard.RecentRemoval) (held []shard.Conflict) {
 	return held
 }
 
-// applyScreen refuses the samples that a removal bars. It voids a try that was held across one which may have taken any other of its samples.
-func (c *Client) applyScreen(ctx context.Context, s *sampleScreen, b *Block) (held []shard.Conflict, err error) {
+// A screening is what a screen finds in a block.
+type screening struct {
+	// barred are the rows that are left out, and doubted those that are if a lookup finds them deleted.
+	barred, doubted engine.RowSet
+	// held are the batches of a try that was held across a removal which may have taken any other of its samples.
+	held []shard.Conflict
+}
+
+func (s screening) isClear() bool { return s.held == nil && s.barred.Count()+s.doubted.Count() == 0 }
+
+func (c *Client) refuseRemoved(ctx context.Context, id shard.DatasetID, b *Block, found screening) (err error) {
+	barred := found.barred
+	if found.doubted.Count() > 0 {
+		deleted, err := c.justDeletedAmong(ctx, id, b, found.doubted)
+		if err != nil {
+			return err
+		}
+		barred.Add(nil, deleted)
+	}
+	if barred.Count() > 0 {
+		err = &RemovedSamples{barred}
+	}
+	return err
+}
+
+func (c *Client) applyScreen(ctx context.Context, s *sampleScreen, b *Block) (found screening, err error) {
 	var removals []shard.RecentRemoval
 	for _, r := range s.Recent {
-		held = heldAcross(b, r)
+		held := heldAcross(b, r)
 		mayBar := r.Taken.Meets(&b.Upload) && r.Bars.BarsSamples() && !s.isUnderNewKeys(b, r)
 		switch {
 		case r.Bars == shard.BarsTables:
 		case held != nil && r.Bars != shard.BarsMatching:
-			return held, nil
-		case mayBar && r.Bars == shard.BarsUnknown:
-			return nil, errConditionErased
+			return screening{held: held}, nil
+		case mayBar && r.Bars == shard.BarsUnknown && !s.IsTraced(r):
+			return screening{}, errConditionErased
 		case mayBar || held != nil:
 			removals = append(removals, r)
 		}
 	}
 	if removals == nil {
-		return nil, nil
+		return screening{}, nil
 	}
-	var barred engine.RowSet
 	err = c.Planning(ctx, s.Dataset.Tenant, func() error {
-		barred, held, err = s.search(ctx, b, removals)
+		found, err = s.search(ctx, b, removals)
 		return err
 	})
-	if err == nil && held == nil && barred.Count() > 0 {
-		err = &RemovedSamples{barred}
-	}
-	return held, err
+	return found, err
 }
 
-func (s *sampleScreen) search(ctx context.Context, b *Block, removals []shard.RecentRemoval) (barred engine.RowSet, held []shard.Conflict, _ error) {
+func (s *sampleScreen) search(ctx context.Context, b *Block, removals []shard.RecentRemoval) (found screening, _ error) {
 	header, err := block.ReadHeader(b.Bytes)
 	if err != nil {
-		return nil, nil, err
+		return screening{}, err
 	}
 	samples := engine.Block{Header: header, Columns: wholeBlock{header, b.Bytes, map[int]*block.Column{}}}
 	times, err := samples.Columns.Column(block.TimeColumn)
 	if err != nil {
-		return nil, nil, err
+		return screening{}, err
 	}
-	barred = barred.Clone(header.Rows)
+	found.barred, found.doubted = found.barred.Clone(header.Rows), found.doubted.Clone(header.Rows)
 	for _, r := range removals {
 		rows, err := s.matching(ctx, samples, r)
 		if err != nil {
-			return nil, nil, err
+			return screening{}, err
 		}
 		matched, isNew := len(rows), s.isUnderNewKeys(b, r)
 		rows = slices.DeleteFunc(rows, func(row uint32) bool { return isNew || !r.Taken.Has(logtypes.Time(times.Int(int(row)))) })
 		if held := heldAcross(b, r); held != nil && len(rows) < matched {
-			return nil, held, nil
+			return screening{held: held}, nil
 		}
-		barred.Add(nil, rows)
+		if s.IsTraced(r) {
+			found.doubted.Add(nil, rows)
+		} else {
+			found.barred.Add(nil, rows)
+		}
 	}
-	return barred, nil, nil
+	return found, nil
 }
 
-// matching returns the rows that a removal would have taken, whatever their times.
+// matching returns the rows that a removal may have taken, whatever their times.
 func (s *sampleScreen) matching(ctx context.Context, samples engine.Block, r shard.RecentRemoval) ([]uint32, error) {
-	if r.Bars == shard.BarsAll {
+	if r.Bars != shard.BarsMatching {
 		rows := make([]uint32, samples.Header.Rows)
 		for i := range rows {
 			rows[i] = uint32(i)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -34,15 +35,25 @@ func deleteHorizon(ofKeys logtypes.Time, window time.Duration) logtypes.Time {
 	return idempotency.Date{Life: clock.LifeFor(window)}.ArrivalFor(ofKeys)
 }
 
-// PutTombstones stores marks in blocks that have nothing else, for a record that is about to be appended.
-func (c *Client) PutTombstones(ctx context.Context, id shard.DatasetID, s logtypes.Shard, marks []block.Mark) (uploads []shard.Upload, _ error) {
-	marks = slices.Compact(marks) // The rows of a batch without ids share a mark, and many are neighbours.
+// PutTombstones stores traces, which may be nil, in blocks that have nothing else, for a record that is about to be appended.
+func (c *Client) PutTombstones(ctx context.Context, id shard.DatasetID, s logtypes.Shard, traces *block.Traces) (uploads []shard.Upload, _ error) {
+	if traces == nil {
+		return nil, nil
+	}
+	blocks, err := traces.SampleBlocks()
+	if err != nil {
+		return nil, err
+	}
+	marks := slices.Compact(traces.Marks) // The rows of a batch without ids share a mark, and many are neighbours.
 	slices.SortFunc(marks, shard.CompareMarks)
 	for marks := range slices.Chunk(slices.Compact(marks), TombstoneMarks) {
 		data, err := block.OfMarks(marks)
 		if err != nil {
 			return nil, err
 		}
+		blocks = append(blocks, data)
+	}
+	for _, data := range blocks {
 		opened, err := block.Open(data)
 		if err != nil {
 			return nil, err
@@ -74,13 +85,27 @@ func (c *Client) putBlock(ctx context.Context, id shard.DatasetID, s logtypes.Sh
 // StripTombstones swaps whole tombstones for their marks, or else joins stripped ones, and returns the position of its last record. It leaves those
 // that it can't read at present for another call. Marks that are lost, or that a full store refuses, are given up:
 // that only makes lookups fail, whereas a wait would hold up the erasure and the freeing of the store.
-func (c *Client) StripTombstones(ctx context.Context, id shard.DatasetID, s logtypes.Shard, group []*shard.Tombstone) (last logtypes.Position, err error) {
-	marks, failures := make([][]block.Mark, len(group)), make([]error, len(group))
+// window is as in Horizon.
+func (c *Client) StripTombstones(ctx context.Context, id shard.DatasetID, s logtypes.Shard, group []*shard.Tombstone, window time.Duration) (last logtypes.Position, err error) {
+	var expired shard.TimeRanges
+	for _, t := range group {
+		if t.DeletedAfter != 0 {
+			expired.Add(t.Times, 1)
+		}
+	}
+	stripped := stripping{Client: c, shard: s}
+	if len(expired) > 0 {
+		stripped.listed, err = c.listShard(ctx, id, shard.Settings{}, s, expired[0], window)
+		if err != nil {
+			return 0, err
+		}
+	}
+	failures := make([]error, len(group))
 	var reads errgroup.Group
 	reads.SetLimit(blocksAtOnce)
 	for i, t := range group {
 		reads.Go(func() error {
-			marks[i], failures[i] = c.readMarks(ctx, storedBlock{Block: &shard.Block{Upload: t.Upload}, shard: s})
+			failures[i] = stripped.add(ctx, t)
 			return nil
 		})
 	}
@@ -99,7 +124,7 @@ func (c *Client) StripTombstones(ctx context.Context, id shard.DatasetID, s logt
 			unread = failures[i]
 		}
 	}
-	kept.Outputs, err = c.PutTombstones(ctx, id, s, slices.Concat(marks...))
+	kept.Outputs, err = c.PutTombstones(ctx, id, s, &stripped.traces)
 	if errors.Is(err, blob.ErrFull) && !joins {
 		kept.Inputs, lost.Inputs = nil, append(lost.Inputs, kept.Inputs...)
 	} else if err != nil {
@@ -124,14 +149,56 @@ func (c *Client) StripTombstones(ctx context.Context, id shard.DatasetID, s logt
 	return last, unread
 }
 
-func (c *Client) readMarks(ctx context.Context, stored storedBlock) ([]block.Mark, error) {
-	b, err := c.openBlock(ctx, stored)
+// A stripping gathers the traces of some tombstones.
+type stripping struct {
+	*Client
+	shard logtypes.Shard
+	// listed has the blocks of those that expired, unless their key windows have ended.
+	listed []storedBlock
+
+	mu     sync.Mutex
+	traces block.Traces
+}
+
+func (s *stripping) add(ctx context.Context, t *shard.Tombstone) error {
+	stored := storedBlock{Block: &shard.Block{Upload: t.Upload}, shard: s.shard}
+	if t.DeletedAfter != 0 {
+		i := slices.IndexFunc(s.listed, func(b storedBlock) bool { return b.Blob == t.Blob })
+		if i < 0 {
+			return nil
+		}
+		stored = s.listed[i]
+	} else if !t.IsSamples() {
+		return s.addMarks(ctx, stored)
+	}
+	b, err := s.readWhole(ctx, stored)
 	if err != nil {
-		return nil, err
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if t.DeletedAfter == 0 {
+		return s.traces.Add(b, func(int) bool { return true })
+	}
+	presences, err := s.presencesIn(ctx, b, stored)
+	if err != nil || !slices.Contains(presences, justDeleted) {
+		return err
+	}
+	return s.traces.Add(b, func(row int) bool { return presences[row] == justDeleted })
+}
+
+// addMarks reads nothing else of a block.
+func (s *stripping) addMarks(ctx context.Context, stored storedBlock) error {
+	b, err := s.openBlock(ctx, stored)
+	if err != nil {
+		return err
 	}
 	marks := make([]block.Mark, 0, b.header.MarkedRows())
 	err = b.header.EachMark(b.header.All(), b.get, func(_ int, m block.Mark) { marks = append(marks, m) })
-	return marks, err
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.traces.Marks = append(s.traces.Marks, marks...)
+	return err
 }
 
 // IsLoss reports whether a read has failed because no good copy of its block can be found.

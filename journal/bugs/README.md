@@ -15,7 +15,7 @@ The open ones that have no page are in [the known issues](../../README.md#known-
 | [COR5](cor5-a-leapt-clock-barred-new-samples.md) | A delete under a leapt clock barred new samples | lost samples, whose sender was told | fixed |
 | [EXT4](ext4-remote-write-of-the-other-version.md) | Remote write of the other version got 204 | loss | fixed |
 | [EXT7](ext7-streams-in-one-series.md) | Distinct OTLP streams of one request became one sample | loss | fixed |
-| [ONC4](onc4-a-delete-shut-out-events-that-only-expired.md) | A delete shut out events that only expired | lost data | fixed, by taking back a part of the fix for WRI9 |
+| [ONC4](onc4-a-delete-shut-out-events-that-only-expired.md) | A delete shut out events that only expired | lost data | fixed |
 | [PUB2](pub2-points-own-job.md) | Points that differed in their own `job` were merged in silence | loss | fixed |
 | [RES2](res2-a-repeat-took-resent-documents.md) | A repeated delete took documents that were acknowledged after the restore | loss | fixed from cluster version 5, but for the other order |
 | [RES3](res3-a-repeat-changed-its-meaning.md) | A repeated delete changed its meaning | loss | fixed |
@@ -32,7 +32,7 @@ The open ones that have no page are in [the known issues](../../README.md#known-
 | [WRI2](wri2-a-backfill-undid-a-fresh-delete.md) | Events without ids came back right after their delete | deleted data returns | fixed for events that have an id or a time |
 | [WRI6](wri6-a-retry-of-repeats-undid-a-drop.md) | A retry brought dropped documents back, if its first try had only repeats | deleted data returns | fixed |
 | [WRI7](wri7-an-outage-ended-tombstones.md) | Replaced documents came back after an outage of some shards | deleted data returns | fixed |
-| [WRI9](wri9-an-expiry-ended-a-deletes-protection.md) | An expiry ended a delete's protection | deleted data returns | open for a block that expires whole before the delete is erased, and otherwise fixed |
+| [WRI9](wri9-an-expiry-ended-a-deletes-protection.md) | An expiry ended a delete's protection | deleted data returns | fixed from cluster version 5 |
 | [WRI10](wri10-a-held-resend-outlived-its-tombstone.md) | A held resend outlived its tombstone | deleted data returns | fixed |
 | [ADM139](adm139-a-short-run-failed-by-luck.md) | The benchmark's short run failed by luck | a test that was wrong | fixed |
 | [CLI2](cli2-a-date-with-an-offset-missed-a-field-of-dates.md) | JDBC's setDate missed a field of dates | wrong answer | fixed |
@@ -53,7 +53,7 @@ The open ones that have no page are in [the known issues](../../README.md#known-
 | [PUB4, PUB5](pub4-pub5-rules-read-what-no-cluster-has.md) | Rules read `$externalLabels` and `ALERTS`, which were always empty | wrong answer | fixed |
 | [PUB6](pub6-an-annotation-quoted-the-rules-label.md) | An annotation quoted the rule's label in place of the series' | wrong answer | fixed |
 | [PUB7, PUB8, EXT6](pub7-pub8-templates-differed-from-prometheus.md) | Templates were refused or rewritten where Prometheus runs them | wrong answer | fixed |
-| [BUF1](buf1-two-requests-shared-a-buffer.md) | Two requests could share the buffer for their bodies | wrong answer | fixed, but for a 400 to some late resends |
+| [BUF1](buf1-two-requests-shared-a-buffer.md) | Two requests could share the buffer for their bodies | wrong answer | fixed |
 | [LST1](lst1-a-time-misses-itself-in-an-array.md) | On the PostgreSQL port, a time misses itself in `ARRAY(SELECT …)` | wrong answer | fixed |
 | [LST2, LST3, LST4](lst2-lst4-a-gap-is-evaluated-on-rows-that-never-were.md) | A gap is evaluated on a set of rows that no moment had | wrong answer | fixed |
 | [PUB9](pub9-pair-of-prometheus-servers.md) | Two Prometheus servers that write one series give a wrong rate | wrong answer | a limit (model-reviewed) |
@@ -97,7 +97,7 @@ The open ones that have no page are in [the known issues](../../README.md#known-
 | [DES1, DES2](des1-des2-a-deletes-steps-had-their-own-timeouts.md) | A delete's steps had timeouts of their own | refusal of ordinary use | fixed |
 | [DUR2](dur2-a-query-node-cut-from-the-blob-store.md) | A query node that could read no history stayed ready | broken promise | fixed |
 | [EXT10](ext10-remote-write-in-seconds.md) | Remote write in seconds landed in 1970 | other broken promise | fixed, but for the time 0 |
-| [FLT3](flt3-a-delete-bars-samples-that-it-never-took.md) | A delete bars samples that it never took | broken promise | open |
+| [FLT3](flt3-a-delete-bars-samples-that-it-never-took.md) | A delete bars samples that it never took | lost samples, in no release | fixed |
 | [HIS1](his1-promql-timeout-without-retry-after.md) | A PromQL timeout was 503 without `Retry-After` | other broken promise | fixed |
 | [HIS4](his4-a-power-cut-lost-the-rules-coverage.md) | After a power cut, rules never said that they had been blind | broken promise | fixed |
 | [ONC9](onc9-a-stored-push-with-a-cut-line-got-400.md) | A stored Loki push with a cut line got 400 when it came again | broken promise | fixed |

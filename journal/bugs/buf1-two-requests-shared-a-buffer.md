@@ -11,4 +11,4 @@
 
 **Fix.** The copy only borrows the body. That costs nothing.
 
-**Left, by reading.** A request's own build gives back a body of over 8 MiB early, or one that has a selection, unless it has ids. If such a request comes again after its key window and meets `value_bytes` or `field_names`, the second look finds no events, and the request gets 400 though it was saved. That has no test.
+**A suspected rest is no bug.** A request's own build gives back a body of over 8 MiB early, or one that has a selection, unless it has ids. A reading held that a later look would then find no events, and answer 400 for a saved request. But only shippers' requests get that look, and each comes with its decompressed text (`Request.Text`), which its gateway keeps until the reply. The look parses that text. `TestALookAtALargeRepeatFindsItsEventsAfterItsBodyIsFreed` in internal/ingest shows it. No second model has checked this yet.

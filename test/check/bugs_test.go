@@ -64,7 +64,7 @@ var plantedBugs = []plantedBug{
 		"--faults=kill-sequencer --hold=1s --duration=90s --key-window=12s"}, // most keys stay for two lives of a request beyond the window
 	{history.Marks, "an event whose claim is forgotten passes for new", "shard/forgotten.go", "	f.claimTimes.AddAll(c.times)\n", "", lateResends},
 	{history.Marks, "a batch whose receipt is forgotten passes for new", "shard/forgotten.go", "			k.times.AddAll(group.times)\n", "", lateResends},
-	{history.Marks, "a block that is removed unread leaves no tombstone", "shard/tombstones.go", "b.HasIDs && !d.whollyExpired(b)", "false", lateResends},
+	{history.Marks, "a block that is removed unread leaves no tombstone", "shard/tombstones.go", "case !d.LeavesTraces(b):", "case true:", lateResends},
 	{history.Marks, "a merge leaves no tombstone", "compactor/tombstones.go", "hasRow(deleted, row) && !hasRow(longGone, row)", "hasRow(longGone, row)", lateResends},
 	{history.Marks, "a merge drops the marks", "block/mergefield.go", "in.Block.storedPlaces()[", "in.Block.places[", lateResends},
 	{history.Whole, "a scan skips a block's first millisecond", "query/scan/scan.go",

@@ -43,7 +43,7 @@ func (f *fleet) strip() {
 	for s := range logtypes.Shard(fleetLayout.Shards) {
 		q := shard.AskBlocks{Dataset: datasetD, First: shard.AllTimes.First, Last: shard.AllTimes.Last}
 		orPanic(shard.Ask(ctx, f.logs, s, &q))
-		orPanic(f.client().StripTombstones(ctx, datasetD, s, q.Found.Tombstones()))
+		orPanic(f.client().StripTombstones(ctx, datasetD, s, q.Found.Tombstones(), time.Hour))
 		for _, t := range q.Found.Tombstones() {
 			orPanic(0, f.blobs.Delete(ctx, []string{t.Blob.Name(s)}))
 			stripped++

@@ -11,7 +11,6 @@ import (
 	"github.com/lanternwatch/shardlog/internal/ingest"
 	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/shard"
-	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // These tests are of what a request is told, when only its marks are left of its first try.
@@ -56,8 +55,24 @@ func TestADeletedDocumentStaysDeletedThoughItHasExpiredSince(t *testing.T) {
 	wantDeletedThroughExpiry(t, timedDocuments(1, 2)+documents(3))
 }
 
+// WRI9 and ONC4. Of the expired block's documents, one was deleted long ago, one just now, and one not at all.
 func TestADeletedDocumentStaysDeletedThoughItsWholeBlockHasExpiredSince(t *testing.T) {
-	isolate.ExpectFailure(t, "WRI9", isolate.Limits{}, func(t *testing.T) { wantDeletedThroughExpiry(t, timedDocuments(1, 2)) })
+	wantDeletedThroughExpiry(t, timedDocuments(1, 2))
+	for _, isStripped := range []bool{false, true} {
+		withNode(t, func(f *fleet, node *ledger) {
+			f.send(node, timedDocuments(1, 2, 3))
+			f.deleteWhere(node, "id = 3")
+			f.serve(3 * time.Hour)
+			f.deleteWhere(node, "id IN (1, 3)")
+			f.expireOldEvents(node)
+			f.deleteWhere(node, "id = 2")
+			if isStripped {
+				f.strip()
+			}
+			f.wantDoubted(node, timedDocuments(1, 2, 3), 1)
+			f.wantOnce([]int{2, 3})
+		})
+	}
 }
 
 // ONC5.

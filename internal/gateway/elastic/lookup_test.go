@@ -73,7 +73,7 @@ func (f *fleet) erase(taken func(block.Row) bool) string {
 	merged.Upload.Blob, merged.Upload.Bytes = orPanic(c.NewBlob(ctx, homeOfD, 0)), uint32(len(merged.Bytes))
 	name := merged.Upload.Blob.Name(homeOfD)
 	orPanic(0, f.blobs.Put(ctx, name, merged.Bytes))
-	merge := &shard.Compaction{Dataset: datasetD, Stamp: stamp, Outputs: []shard.Upload{merged.Upload}, Tombstones: orPanic(c.PutTombstones(ctx, datasetD, homeOfD, erased))}
+	merge := &shard.Compaction{Dataset: datasetD, Stamp: stamp, Outputs: []shard.Upload{merged.Upload}, Tombstones: orPanic(c.PutTombstones(ctx, datasetD, homeOfD, &block.Traces{Marks: erased}))}
 	for _, b := range all.Found.Blocks {
 		merge.Inputs = append(merge.Inputs, b.ID)
 	}

@@ -109,10 +109,9 @@ func (d *Driver) writeScrapes(rng *rand.Rand, l *lane, scrapes ...history.Scrape
 	if rejected != nil {
 		leftOut = int(number(string(rejected[1]))) - history.SampleSeries*otherEditions(scrapes)
 	}
-	// Every delete is of the first scrapes, so the count says which were left out.
 	copies := len(samples) / len(scrapes) / history.SampleSeries
 	if k := leftOut / copies; k > 0 && k <= len(scrapes) && leftOut%copies == 0 && bytes.Contains(reply, []byte("a delete")) {
-		op.Sampling.LeftOutBelow = 1 + slices.SortedFunc(slices.Values(scrapes), func(a, b history.Scrape) int { return a.Number - b.Number })[k-1].Number
+		op.Sampling.LeftOut = k
 	} else if leftOut != 0 || rejected == nil && bytes.Contains(reply, []byte("partialSuccess")) {
 		op.Status, op.Message = http.StatusInternalServerError, string(reply)
 	}

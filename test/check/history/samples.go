@@ -22,8 +22,8 @@ const (
 type Sampling struct {
 	// Sent are a write's scrapes.
 	Sent []Scrape `json:",omitempty"`
-	// LeftOutBelow is set in a write that was told of deleted samples. They are those of DeletedSeries in the scrapes below that number.
-	LeftOutBelow int `json:",omitzero"`
+	// LeftOut is set in a write that was told of deleted samples. It counts those of Sent whose sample of DeletedSeries was left out.
+	LeftOut int `json:",omitzero"`
 	// DeletesBelow is set in a delete, which takes the scrapes below that number.
 	DeletesBelow int `json:",omitzero"`
 	// Found has a text for each series, with a character for each scrape.

@@ -1,8 +1,10 @@
 package judge
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/lanternwatch/shardlog/test/check/history"
 )
@@ -12,7 +14,22 @@ type sampling struct {
 	// writes has those that held each scrape, by its number.
 	writes  [][]scrapeWrite
 	deletes []*history.Op
+	// fates has what became of the samples of DeletedSeries in the writes that succeeded, as far as their counts show.
+	fates map[sentSample]sampleFate
 }
+
+type sentSample struct {
+	write  *history.Op
+	scrape int
+}
+
+type sampleFate uint8
+
+const (
+	unknownFate sampleFate = iota
+	savedFate
+	leftOutFate
+)
 
 type scrapeWrite struct {
 	*history.Op
@@ -21,7 +38,7 @@ type scrapeWrite struct {
 
 // checkSamples checks that a series has one sample for each millisecond, with the greatest value that was saved, in PromQL and in SQL.
 func (v *Verdict) checkSamples() {
-	var s sampling
+	s := sampling{fates: map[sentSample]sampleFate{}}
 	var reads []*history.Op
 	paths := map[string]int{}
 	for _, op := range v.ops {
@@ -43,10 +60,13 @@ func (v *Verdict) checkSamples() {
 			reads = append(reads, op)
 		}
 	}
+	for _, op := range slices.SortedFunc(slices.Values(reads), func(a, b *history.Op) int { return cmp.Compare(a.Returned, b.Returned) }) {
+		if op.Sampling.Sent != nil {
+			v.checkLeftOut(&s, op)
+		}
+	}
 	for _, op := range reads {
 		switch found := op.Sampling; {
-		case found.Sent != nil:
-			v.checkLeftOut(&s, op)
 		case found.Found != nil && op.Protocol == "":
 			paths["samples were read in SQL"]++
 			paths["a read lacked deleted samples"] += v.checkFound(&s, op)
@@ -80,24 +100,57 @@ func (v *Verdict) checkSamples() {
 	v.require("a query passed over repeated samples", int(v.counters()["query_repeated_samples_total"]))
 }
 
-// checkLeftOut checks that a write leaves out only what a delete matches, and all that one has matched within the key window.
+// checkLeftOut checks that a write leaves out only what a delete has taken, and all that one has taken within the key window.
+// It notes the write's fates, and needs those of the writes that returned before it.
 func (v *Verdict) checkLeftOut(s *sampling, write *history.Op) {
-	var may, must int
-	for _, del := range s.deletes {
-		if del.Sent < write.Returned {
-			may = max(may, del.Sampling.DeletesBelow)
+	var may, must []int
+	for _, scrape := range write.Sampling.Sent {
+		if s.mayBeTaken(scrape.Number, write) {
+			may = append(may, scrape.Number)
 		}
-		if del.OK() && del.Returned < write.Sent && write.Returned < del.Sent.Add(v.keyWindow) {
-			must = max(must, del.Sampling.DeletesBelow)
+		if s.isJustTaken(scrape.Number, write, v.keyWindow) {
+			must = append(must, scrape.Number)
 		}
 	}
-	below := write.Sampling.LeftOutBelow
-	if below > may {
-		v.violate(history.Samples, fmt.Sprintf("a sample of scrape %d was left out, which no delete matches", below-1), write)
+	count := write.Sampling.LeftOut
+	if count > len(may) {
+		v.violate(history.Samples, fmt.Sprintf("%d samples were left out, and a delete can have taken only those of the scrapes %v", count, may), write)
 	}
-	if slices.ContainsFunc(write.Sampling.Sent, func(scrape history.Scrape) bool { return below <= scrape.Number && scrape.Number < must }) {
+	if count < len(must) {
 		v.violate(history.Samples, "a deleted sample was saved again within the key window", write)
 	}
+	for _, scrape := range write.Sampling.Sent {
+		switch sent, isDoubted := (sentSample{write, scrape.Number}), slices.Contains(may, scrape.Number); {
+		case slices.Contains(must, scrape.Number), isDoubted && count == len(may):
+			s.fates[sent] = leftOutFate
+		case !isDoubted || count == len(must):
+			s.fates[sent] = savedFate
+		}
+	}
+}
+
+// mayBeTaken reports whether a delete may have taken a scrape's sample before a write returned. One that is still under way may take the write's own.
+func (s *sampling) mayBeTaken(scrape int, write *history.Op) bool {
+	return slices.ContainsFunc(s.deletes, func(del *history.Op) bool {
+		mayPrecede := func(w scrapeWrite) bool {
+			return w.Sent < del.Returned && s.fates[sentSample{w.Op, scrape}] != leftOutFate
+		}
+		return scrape < del.Sampling.DeletesBelow && del.Sent < write.Returned && (!del.OK() || slices.ContainsFunc(s.writes[scrape], mayPrecede))
+	})
+}
+
+// isJustTaken reports whether a delete has surely taken a scrape's sample, within the key window before a write.
+func (s *sampling) isJustTaken(scrape int, write *history.Op, window time.Duration) bool {
+	return slices.ContainsFunc(s.writes[scrape], func(w scrapeWrite) bool {
+		isTaken, mayBeLongGone := false, false
+		for _, del := range s.deletes {
+			if scrape < del.Sampling.DeletesBelow && (!del.OK() || del.Returned > w.Sent) {
+				isTaken = isTaken || del.OK() && w.Returned < del.Sent && del.Returned < write.Sent
+				mayBeLongGone = mayBeLongGone || write.Returned >= del.Sent.Add(window)
+			}
+		}
+		return s.fates[sentSample{w.Op, scrape}] == savedFate && isTaken && !mayBeLongGone
+	})
 }
 
 // editions returns the edition that a read must find at least, or zero, and a bit for each that it may find.
@@ -107,7 +160,11 @@ func (s *sampling) editions(scrape, series int, read *history.Op) (least int, po
 		return 0, 0
 	}
 	for _, w := range s.writes[scrape] {
-		if series == history.DeletedSeries && scrape < w.Sampling.LeftOutBelow {
+		fate := savedFate
+		if series == history.DeletedSeries && w.OK() {
+			fate = s.fates[sentSample{w.Op, scrape}]
+		}
+		if fate == leftOutFate {
 			continue
 		}
 		mayBeDeleted, isDeleted := false, false
@@ -126,7 +183,7 @@ func (s *sampling) editions(scrape, series int, read *history.Op) (least int, po
 		if mayBeIn && !isDeleted {
 			possible |= 1 << w.edition
 		}
-		if mustBeIn && !mayBeDeleted {
+		if mustBeIn && !mayBeDeleted && fate == savedFate {
 			least = max(least, w.edition)
 		}
 	}
