@@ -138,8 +138,10 @@ func (t *Calls) Record(now Now, c *Call, first logtypes.Position) {
 		arrived, until := c.NextIdentical(t.History(c))
 		t.put(now, c.Identical, entry{until: until, arrived: arrived, position: now.Position})
 	}
-	if k, joined := c.NextKeyless(t.History(c)); joined {
-		t.put(now, c.Target.with(keylessPart), entry{until: k.Arrived.Add(c.Life), arrived: k.Arrived, value: uint64(k.Sets)})
+	if c.Sets != 0 { // which spares a delete's every copy the history's hashes
+		if k, joined := c.NextKeyless(t.History(c)); joined {
+			t.put(now, c.Target.with(keylessPart), entry{until: k.Arrived.Add(c.Life), arrived: k.Arrived, value: uint64(k.Sets)})
+		}
 	}
 	if c.Key != (Key{}) {
 		t.RecordKey(now, c, c.WindowStart(now.Stamp), first)

@@ -23,7 +23,10 @@ func KeyOf(key string) Key {
 // Compare orders keys.
 func (k Key) Compare(other Key) int { return bytes.Compare(k[:], other[:]) }
 
-func (k Key) with(suffix string) Key { return KeyOf(string(k[:]) + suffix) }
+func (k Key) with(suffix string) Key {
+	sum := sha256.Sum256(append(append(make([]byte, 0, 64), k[:]...), suffix...))
+	return Key(sum[:16])
+}
 
 // Receipt is what a shard remembers of a keyed batch.
 type Receipt struct {

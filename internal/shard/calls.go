@@ -1,7 +1,7 @@
 package shard
 
 import (
-	"fmt"
+	"strconv"
 
 	"github.com/lanternwatch/shardlog/internal/base/codec"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
@@ -10,7 +10,10 @@ import (
 
 // NewCall returns a call on the tenant's thing of some kind and name: see idempotency.NewCall.
 func NewCall(date idempotency.Date, tenant TenantID, kind, name, key, content string) Call {
-	return idempotency.NewCall(date, fmt.Sprintf("%d %s %q", tenant, kind, name), key, content)
+	// Each batch and each copy of a delete needs some, so this is "%d %s %q" without package fmt.
+	target := append(strconv.AppendUint(make([]byte, 0, 64), uint64(tenant), 10), ' ')
+	target = strconv.AppendQuote(append(append(target, kind...), ' '), name)
+	return idempotency.NewCall(date, string(target), key, content)
 }
 
 // CallOf returns a record's call, or nil.
