@@ -26,8 +26,6 @@ const (
 	fewDeleteBytes = 32 << 10
 	// crowdedRetry is when a delete that gave way to another should come back.
 	crowdedRetry = 2 * time.Second
-	// mostCopyingTime is the longest that a delete may expect its copies to take, whatever its timeout.
-	mostCopyingTime = 15 * time.Second
 )
 
 // checkBacklog refuses a delete while too many await erasure in any of its shards. From
@@ -155,18 +153,6 @@ func (c *Client) isABlobNodeAway(ctx context.Context) bool {
 // their senders' timeouts. So this one gives way to any that has got in since it began, through whichever node.
 // Each refusal is then for a delete that got in, and one that comes alone is never refused, however many shards are down.
 func isCrowded(shards, silent int) bool { return shards >= writer.WideShards && 2*silent > shards }
-
-// checkCopyingTime refuses a delete whose copies would take over half of its time. Once in the home shard it could only time out, and delay the others.
-func (c *Client) checkCopyingTime(ctx context.Context, id shard.DatasetID) error {
-	patience := mostCopyingTime
-	if deadline, ok := ctx.Deadline(); ok {
-		patience = min(patience, time.Until(deadline)/2)
-	}
-	if c.CopyingTime(id) > max(patience, 0) {
-		return apierr.New(apierr.OverLimit, "the dataset's deletes are coming faster than its shards can take them: send this one again shortly, or join conditions with OR").After(crowdedRetry)
-	}
-	return nil
-}
 
 func backlogged(limit quota.Limit, limits quota.Limits) error {
 	return apierr.New(apierr.OverLimit, "too many deletes await erasure for the tenant's limit %s of %d. Their erasure has been brought forward: try again soon",

@@ -3,6 +3,7 @@ package dataset
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -149,6 +150,49 @@ func TestDeletesThatComeFasterThanTheLogsTakeThemAreRefusedEarly(t *testing.T) {
 		}
 		if done < 40 || refused == 0 {
 			t.Errorf("%d deletes were done and %d refused", done, refused)
+		}
+	})
+}
+
+func TestDeletesWaitForAChangeOfWidthButNotUntilTheyTimeOut(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		c := wideClient(t, func(context.Context, logtest.Call) {})
+		changing, stop := context.WithCancel(t.Context())
+		defer stop()
+		change := func() { context.AfterFunc(changing, c.MakeWay(id, convoyShards)) }
+		change()
+		go func() {
+			for beat.Sleep(changing, time.Second) {
+				change()
+			}
+		}()
+		began := time.Now()
+		_, errs := deleteEvery(t, c, 1, 0, 20*time.Second)
+		if took := time.Since(began); errs[0] != nil || took < 10*time.Second {
+			t.Errorf("the delete took %v: %v", took, errs[0])
+		}
+	})
+}
+
+// A batch whose key is moving waits from its old shard's fence until its new one is opened.
+func TestAHandoverTakesTwoRoundTripsAfterItsFence(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		const roundTrip = time.Second
+		c, logs := newClient(4)
+		must(c.Configure(t.Context(), id, Change{Partitions: new(shard.Width(2))}))
+		shards := c.Layout.ReadSet(id, 4)
+		var appended [4]time.Time // last, by offset
+		logs.SetHook(func(_ context.Context, call logtest.Call) error {
+			if !call.Done {
+				time.Sleep(roundTrip)
+			} else if call.Method == "Append" {
+				appended[slices.Index(shards, call.Shard)] = time.Now()
+			}
+			return nil
+		})
+		must(c.Configure(t.Context(), id, Change{Partitions: new(shard.Width(4))}))
+		if took := appended[3].Sub(appended[1]); took != 2*roundTrip {
+			t.Errorf("it took %v", took)
 		}
 	})
 }

@@ -199,7 +199,7 @@ func (c *Client) admitDelete(ctx context.Context, d Deletion, record *shard.Dele
 	if err != nil {
 		return nil, err
 	}
-	if err := c.checkCopyingTime(ctx, record.Dataset); err != nil {
+	if err := c.CheckCopying(ctx, record.Dataset); err != nil {
 		return nil, err
 	}
 	checked, err := c.Check(ctx, record.Dataset, d)
@@ -223,7 +223,7 @@ func (c *Client) admitDelete(ctx context.Context, d Deletion, record *shard.Dele
 	adding, asked := record.Predicate(0, 0), c.LogTime()
 	loads, silent, err := c.checkBacklog(ctx, record.Dataset, checked.shards, &adding, d.Limits)
 	if err == nil {
-		err = c.checkCopyingTime(ctx, record.Dataset)
+		err = c.AwaitCopying(ctx, record.Dataset)
 	}
 	if err != nil {
 		refund()

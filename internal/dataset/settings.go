@@ -188,7 +188,9 @@ func (c *Client) prepareShards(ctx context.Context, id shard.DatasetID, s shard.
 	if err != nil {
 		return err
 	}
-	return writer.ForEach(c.Layout.ReadSet(id, c.Layout.Span(w))[max(s.Span, 1):], func(_ int, to logtypes.Shard) error {
+	joining := c.Layout.ReadSet(id, c.Layout.Span(w))[max(s.Span, 1):]
+	defer c.MakeWay(id, len(joining))()
+	return writer.ForEach(joining, func(_ int, to logtypes.Shard) error {
 		there := shard.AskMetadata{Dataset: id}
 		end, err := shard.Ask(ctx, c.Log, to, &there)
 		if err == nil && tailed {

@@ -27,7 +27,7 @@ type Canvass[T any] struct {
 type Finding[T any] struct {
 	Answer T
 	Err    error
-	// isVoid is set if the rider that asked had given up, maybe before the convoy left.
+	// isVoid is set if the rider that asked went ahead of the convoy, or gave up. It then counts for no other.
 	isVoid bool
 }
 
@@ -64,13 +64,14 @@ func (s Canvass[T]) Run(ctx context.Context, c *Client, shards []logtypes.Shard)
 	var g errgroup.Group
 	g.SetLimit(FanOut)
 	ask := func(l leg, shared *findings[T]) {
-		limited, cancel := s.limit(l.begin(ctx))
+		begun, due, isEarly := l.begin(ctx)
+		limited, cancel := s.limit(begun, due)
 		shared.of = all[l.from:l.to]
 		shared.missing.Store(int32(l.to - l.from))
 		for i := l.from; i < l.to; i++ {
 			g.Go(func() error {
 				answer, err := s.Ask(limited, shards[i])
-				all[i] = Finding[T]{answer, err, ctx.Err() != nil}
+				all[i] = Finding[T]{answer, err, isEarly || ctx.Err() != nil}
 				l.finishCall()
 				if shared.missing.Add(-1) == 0 {
 					cancel()
@@ -89,7 +90,7 @@ func (s Canvass[T]) Run(ctx context.Context, c *Client, shards []logtypes.Shard)
 		}
 	}
 	for _, l := range legs {
-		if others := followed[l]; others != nil && !others.copyTo(ctx, all[l.from:l.to]) {
+		if others := followed[l]; others != nil && !others.copyTo(l.patience, all[l.from:l.to]) {
 			ask(leg{from: l.from, to: l.to}, unshared())
 		}
 	}
@@ -105,10 +106,10 @@ func (s Canvass[T]) limit(ctx context.Context, due time.Time) (context.Context, 
 }
 
 // copyTo waits for the findings, and reports whether they count.
-func (f *findings[T]) copyTo(ctx context.Context, into []Finding[T]) bool {
+func (f *findings[T]) copyTo(patience <-chan struct{}, into []Finding[T]) bool {
 	select {
 	case <-f.done:
-	case <-ctx.Done():
+	case <-patience:
 		return false
 	}
 	copy(into, f.of)

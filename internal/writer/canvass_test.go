@@ -11,7 +11,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
-// Riders come at all points of a lap, with several topics and ranges of shards, and every third gives up part of the way round.
+// Riders come at all points of a lap, with several topics and ranges of shards, and some give up or go ahead part of the way round.
 func TestACanvassHasOnlyAnswersToItsOwnQuestionFromAfterItBegan(t *testing.T) {
 	simtime.Test(t, func(t *testing.T) {
 		type answer struct {
@@ -23,7 +23,11 @@ func TestACanvassHasOnlyAnswersToItsOwnQuestionFromAfterItBegan(t *testing.T) {
 		var riders sync.WaitGroup
 		for rider := range 60 {
 			riders.Go(func() {
-				ctx, giveUp := context.WithCancel(t.Context())
+				timeout := time.Minute
+				if rider%3 == 1 {
+					timeout = hastyLaps*17*convoyTick + time.Duration(rider)*time.Millisecond
+				}
+				ctx, giveUp := context.WithTimeout(t.Context(), timeout)
 				defer giveUp()
 				givesUp, topic, began := rider%3 == 0, rider%2, time.Now()
 				if givesUp {

@@ -313,6 +313,9 @@ func (c *Client) Step(ctx context.Context, to logtypes.Shard, r shard.Record) er
 // ForEach tries every item even if some fail: one dead shard should not hold
 // up the work on the others.
 func ForEach[T any](items []T, do func(int, T) error) error {
+	if len(items) == 1 {
+		return do(0, items[0])
+	}
 	var g errgroup.Group
 	g.SetLimit(FanOut)
 	for i, item := range items {

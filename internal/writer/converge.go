@@ -1,6 +1,7 @@
 package writer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -46,21 +47,34 @@ func (c *Client) convergeThrough(ctx context.Context, id shard.DatasetID, versio
 func (c *Client) spread(ctx context.Context, id shard.DatasetID, s shard.Metadata, shards []logtypes.Shard) error {
 	adopt := shard.Adopt{Dataset: id, Settings: s.Settings, Route: s.Route}
 	takers, takes := c.moves(id, s.Route)
+	if s.Route.Changing() {
+		defer c.MakeWay(id, len(shards))()
+	}
 	return ForEach(shards, func(_ int, to logtypes.Shard) error {
-		// The home shard has them already, and an Open carries them too.
-		if to != c.Layout.Home(id) && (len(takers[to]) > 0 || !takes[to]) {
-			if err := c.Step(ctx, to, &adopt); err != nil {
-				return err
-			}
-		}
-		if len(takers[to]) == 0 {
+		switch {
+		case len(takers[to]) > 0:
+			return c.handOver(ctx, adopt, to, takers[to])
+		case takes[to]: // An Open carries the settings too.
 			return nil
 		}
-		if err := c.handOverSources(ctx, adopt, to, takers[to]); err != nil {
-			return err
-		}
-		return c.handOver(ctx, adopt, to, takers[to])
+		return c.tell(ctx, to, &adopt)
 	})
+}
+
+// tell gives a shard the settings and the route, unless it is the home, which has them already.
+func (c *Client) tell(ctx context.Context, to logtypes.Shard, adopt *shard.Adopt) error {
+	if to == c.Layout.Home(adopt.Dataset) {
+		return nil
+	}
+	return c.Step(ctx, to, adopt)
+}
+
+// both runs two steps at once, and returns when both have ended.
+func both(first, second func() error) error {
+	done := make(chan error)
+	go func() { done <- second() }()
+	err := first()
+	return cmp.Or(err, <-done)
 }
 
 // moves returns the shards that each giver's keys go to, and all the takers.
@@ -79,7 +93,8 @@ func (c *Client) moves(id shard.DatasetID, r shard.Route) (takers map[logtypes.S
 	return takers, takes
 }
 
-// handOver copies a fenced giver's receipts to their takers, a page at a time.
+// handOver fences a giver, and copies its sources and then its receipts to their takers, a page at a time.
+// Batches wait meanwhile, so the steps that need no order go together.
 //
 // Any number of nodes may be at it, each for a limited time. If all began at the first page, and
 // all sent every page, none might ever reach the last. So the first taker is told of each page, a
@@ -87,13 +102,20 @@ func (c *Client) moves(id shard.DatasetID, r shard.Route) (takers map[logtypes.S
 func (c *Client) handOver(ctx context.Context, adopt shard.Adopt, giver logtypes.Shard, takers []logtypes.Shard) error {
 	turn := handoverTurn{ask: shard.AskProgress{Dataset: adopt.Dataset, Change: adopt.Route.Change, Giver: giver}, taker: takers[0], timeout: helpAfter}
 	var told logtypes.Position
-	for cursor := uint64(0); ; {
-		if err := turn.await(ctx, c.Log, told); err != nil {
+	fence := func() error { return c.tell(ctx, giver, &adopt) }
+	sources := func() error { return c.handOverSources(ctx, adopt, giver, takers) }
+	done := func() error { return nil }
+	for cursor := uint64(0); ; fence, sources = done, done {
+		if err := both(fence, func() error { return turn.await(ctx, c.Log, told) }); err != nil {
 			return err
 		}
 		cursor = max(cursor, turn.seen.Cursor)
 		q := shard.AskHandover{Dataset: adopt.Dataset, Change: adopt.Route.Change, Cursor: cursor}
-		if _, err := shard.Ask(ctx, c.Log, giver, &q); err != nil {
+		err := both(sources, func() error {
+			_, err := shard.Ask(ctx, c.Log, giver, &q)
+			return err
+		})
+		if err != nil {
 			return err
 		}
 		if !q.Fenced {
@@ -104,7 +126,7 @@ func (c *Client) handOver(ctx context.Context, adopt shard.Adopt, giver logtypes
 			taker := c.Layout.Owner(adopt.Dataset, r.Key, adopt.Route.To)
 			receipts[taker] = append(receipts[taker], r)
 		}
-		err := ForEach(takers, func(i int, taker logtypes.Shard) error {
+		err = ForEach(takers, func(i int, taker logtypes.Shard) error {
 			needed, err := c.lacking(ctx, adopt.Dataset, taker, receipts[taker], q.ServingSince)
 			if err != nil || !last && len(needed) == 0 && i > 0 {
 				return err

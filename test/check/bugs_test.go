@@ -215,7 +215,7 @@ var plantedBugs = []plantedBug{
 	{history.Sources, "a source takes a batch that overlaps its last", "shard/sources.go",
 		"(o.From == last.Next || o.fills(s))", "(o.From <= last.Next && o.To > last.Next || o.fills(s))", kills + " --also=sources"},
 	{history.Sources, "sources stay behind when a dataset is repartitioned", "writer/converge.go",
-		"c.handOverSources(ctx, adopt, to, takers[to])", "error(nil)", kills + " --also=sources"},
+		"c.handOverSources(ctx, adopt, giver, takers)", "error(nil)", kills + " --also=sources"},
 	{history.Replacements, "a replacement empties only the home shard", "shard/apply_route.go",
 		"v.Emptied = c.takeSettings(d, r.Settings)", "d.Settings = r.Settings", kills + " --also=replacements"},
 	{history.Replacements, "any change of settings after a replacement empties the dataset", "shard/replace.go",
