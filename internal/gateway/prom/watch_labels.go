@@ -145,7 +145,8 @@ func expandedSize(re *regexp.Regexp, replacement, old string, found []int) (size
 	var expanded []byte
 	for _, piece := range replacementPiece.FindAllString(replacement, -1) {
 		expanded = re.ExpandString(expanded[:0], piece, old, found)
-		if size += len(expanded); size > block.MaxLabelBytes {
+		size += len(expanded)
+		if size > block.MaxLabelBytes {
 			break
 		}
 	}
