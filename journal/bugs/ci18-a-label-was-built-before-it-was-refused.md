@@ -13,6 +13,6 @@
 
 **Not chosen.** Refusing by the bound alone, before the match, would be quick for every pattern. It would also refuse a query that takes a short group from a long value. So any other pattern still reads its value once, which is under 16 MiB, in turns and within the query's deadline.
 
-**Cost.** None. Refusing 20 copies of a value of 12 MiB took 1.5 GB of allocations, and now takes under 24 MiB. All of `TestMetrics/refusals` took 7.7 s in one run on overloaded cores, where CI had 45 s.
+**Cost.** None. Refusing 20 copies of a value of 12 MiB took 1.5 GB of allocations, and now takes under 24 MiB. Under the race detector on three idle cores, with the builds taking turns, all of `TestMetrics/refusals` took 8.5, 9.1 and 8.6 s, and now takes 0.8, 0.8 and 0.6. On overloaded cores it now took 8 and 20 s.
 
 **The test changed.** The contract tests' PromQL helpers now give a query the harness's patience, as their SQL helper does. The new test bounds the work instead: the refusal must come within one turn at the processor, and allocate less than twice the old value.
