@@ -95,7 +95,7 @@ func (f *osFile) writeDirect(offset int64, parts [][]byte) error {
 	}
 	if f.direct == nil {
 		var err error
-		f.direct, err = os.OpenFile(f.Name(), os.O_WRONLY|syscall.O_DIRECT, 0)
+		f.direct, err = openFile(f.Name(), os.O_WRONLY|syscall.O_DIRECT)
 		if err != nil {
 			return err
 		}

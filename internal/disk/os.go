@@ -52,7 +52,7 @@ func (d *osDir) open(name string, flags int) (File, error) {
 	if err != nil {
 		return nil, err
 	}
-	f, err := os.OpenFile(path, os.O_RDWR|flags, 0o600)
+	f, err := openFile(path, os.O_RDWR|flags)
 	if flags == 0 && errors.Is(err, syscall.EROFS) {
 		// A file system turns read-only after an error. What it holds can still be read.
 		f, err = os.Open(path)
@@ -61,6 +61,19 @@ func (d *osDir) open(name string, flags int) (File, error) {
 		return nil, classify(err)
 	}
 	return &osFile{File: f}, nil
+}
+
+// openFile is os.OpenFile without its five system calls that try to make a file pollable.
+func openFile(path string, flags int) (*os.File, error) {
+	for {
+		fd, err := syscall.Open(path, flags|syscall.O_CLOEXEC, 0o600)
+		if err == nil {
+			return os.NewFile(uintptr(fd), path), nil
+		}
+		if err != syscall.EINTR {
+			return nil, &fs.PathError{Op: "open", Path: path, Err: err}
+		}
+	}
 }
 
 func (d *osDir) Create(name string) (File, error) { return d.open(name, os.O_CREATE|os.O_TRUNC) }
