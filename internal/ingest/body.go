@@ -28,21 +28,6 @@ type buffer struct {
 	data []byte
 	// borrowed data is neither pooled nor counted here.
 	borrowed bool
-	// room, if set, is the buffer's own, and takes the pools' place for up to fullBytes.
-	room *[]byte
-}
-
-func (b *buffer) usesRoomFor(capacity int) bool { return b.room != nil && capacity <= fullBytes }
-
-func (b *buffer) allocate(n int) []byte {
-	capacity := roundBytes(n)
-	if !b.usesRoomFor(capacity) {
-		return getBytes(n)
-	}
-	if cap(*b.room) < capacity {
-		*b.room = make([]byte, capacity)
-	}
-	return (*b.room)[:0:capacity]
 }
 
 // grow makes room for n bytes in all, and keeps the contents.
@@ -50,7 +35,7 @@ func (b *buffer) grow(n int) error {
 	if err := b.held.Grow(roundBytes(n)); err != nil {
 		return err
 	}
-	data := append(b.allocate(n), b.data...)
+	data := append(getBytes(n), b.data...)
 	b.free()
 	b.data = data
 	return nil
@@ -59,9 +44,7 @@ func (b *buffer) grow(n int) error {
 func (b *buffer) free() {
 	if b.data != nil && !b.borrowed {
 		b.held.Adjust(-cap(b.data))
-		if !b.usesRoomFor(cap(b.data)) {
-			putBytes(b.data)
-		}
+		putBytes(b.data)
 	}
 	b.data, b.borrowed = nil, false
 }

@@ -139,8 +139,7 @@ func (n *Node) parseAll(events *block.Builder, batches []*batch, work *workspace
 }
 
 func (n *Node) parse(parser event.Parser, events *block.Builder, b *batch, work *workspace) (err error) {
-	text := buffer{held: work.Reservation, room: textRooms.Get()}
-	defer textRooms.Put(text.room)
+	text := buffer{held: work.Reservation}
 	defer text.free()
 	data := b.text
 	if data == nil {

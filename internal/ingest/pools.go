@@ -20,9 +20,6 @@ var bytePools [maxClass + 1]pool.Of[[]byte]
 // A builder is held only along with a processor, so there are few, and they stay in its cache.
 var builders pool.Of[block.Builder]
 
-// So is the room for a body's text. It serves every size, since one for each class would not stay there.
-var textRooms pool.Of[[]byte]
-
 func classOf(bytes int) int { return max(bits.Len(uint(max(bytes, 1)-1)), minClass) }
 
 // roundBytes is the capacity that getBytes gives.
