@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -62,15 +63,12 @@ func (m *Manager) saveSlices(ctx context.Context) {
 	workers := policy.Builders(m.cfg.CPU.Slots())
 	s := &saver{Manager: m, turns: map[saveTarget]*saveTurn{}, outcomes: make(chan saveOutcome, workers),
 		byTenant: map[shard.TenantID]int{}}
-	tick := time.NewTicker(m.limits.SaveEvery())
+	tick := time.NewTicker(m.limits.SaveTick())
 	defer tick.Stop()
-	for looked := time.Now(); ; {
+	for {
 		select {
 		case <-tick.C:
-			if at := m.moment(); m.limits.MayLookForSaves(looked, at) {
-				s.queueDue(at.Now)
-				looked = at.Now
-			}
+			s.queueDue(time.Now())
 		case o := <-s.outcomes:
 			s.endTurn(o)
 		case <-ctx.Done():
@@ -112,7 +110,7 @@ func (s *saver) queueDue(now time.Time) {
 	maps.DeleteFunc(s.turns, func(t saveTarget, turn *saveTurn) bool { return !current[t] && !turn.taken })
 	for t := range current {
 		if s.turns[t] == nil {
-			s.turns[t] = &saveTurn{}
+			s.turns[t] = &saveTurn{due: s.limits.NextSave(rand.Float64(), now)}
 		}
 		if turn := s.turns[t]; !turn.taken && !turn.due.After(now) {
 			turn.taken, s.queue = true, append(s.queue, t)
@@ -142,7 +140,7 @@ func (s *saver) endTurn(o saveOutcome) {
 	case o.saved > 0: // There may be more.
 		turn.failures, turn.taken, s.queue = 0, true, append(s.queue, o.saveTarget)
 	default:
-		turn.due = turn.due.Add(s.limits.SaveEvery())
+		turn.due = s.limits.NextSave(rand.Float64(), turn.due)
 	}
 }
 

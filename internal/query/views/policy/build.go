@@ -135,7 +135,7 @@ type Need struct {
 func (z *Limits) NeedOf(v *View, panes []meta.Pane, site Site, p *BuildPace, now time.Time) *Need {
 	n := &Need{View: v, extent: v.extentIn(site), fineUntil: math.MaxInt64}
 	n.edgeUntil = n.extent.edgeUntil
-	if z.SeriesOf(v) != nil && n.extent.live && !p.Careful && now.After(p.sweepsFrom) {
+	if v.reach() >= z.longReach && n.extent.live && !p.Careful && now.After(p.sweepsFrom) {
 		n.fineUntil = n.edgeUntil
 	}
 	if v.Cold {

@@ -66,6 +66,8 @@ type Limits struct {
 	// TakeOverAfter is how long queries must come to a standby before it builds panels that they did not ask for.
 	TakeOverAfter time.Duration
 
+	// A window that reaches longReach back is swept, and may be left to summaries.
+	longReach int64
 	// A view is saved in a shard if its window reaches minSavedReach back, and has minSavedRows there.
 	minSavedReach, minSavedRows int64
 	series                      []Series // by reach
@@ -92,14 +94,13 @@ func Normal() *Limits {
 		earlyRows: 1 << 17, lateRows: 1 << 19, lateLife: 2 * time.Minute, maxTableAge: 20 * time.Minute,
 		tidyEvery: 10 * time.Second, ForgetEvery: 10 * time.Second, auditEvery: 10 * time.Second,
 		longestGap: 8 * time.Second, stuckAfter: time.Second, RegroupAfter: 10 * time.Second, TakeOverAfter: 2 * time.Second,
-		minSavedReach: 12 * value.Minute, minSavedRows: 1 << 20, stableRows: 1 << 16,
+		longReach: 12 * value.Minute, minSavedReach: 150 * value.Minute, minSavedRows: 1 << 20, stableRows: 1 << 16,
 		series: []Series{
-			{reach: 150 * value.Minute, Resolution: value.Minute, widest: 15 * value.Minute},
 			{reach: 60 * value.Hour, Resolution: 15 * value.Minute, widest: value.Hour, mergeFrom: 15 * value.Minute},
 			{reach: math.MaxInt64, Resolution: value.Hour, widest: value.Day, mergeFrom: 15 * value.Minute},
 		},
 		minSliceRows: 1 << 18, maxSliceRows: 1 << 22, NarrowestSlice: value.Minute,
-		closeAfter: 40 * value.Second, resaveAfter: 6 * value.Hour, saveEvery: 15 * time.Second,
+		closeAfter: 40 * value.Second, resaveAfter: 6 * value.Hour, saveEvery: time.Minute,
 		rushLasts: 5 * time.Second, auditRest: 200,
 	}
 }
@@ -117,13 +118,13 @@ func Hurried() *Limits {
 		earlyRows: 1 << 11, lateRows: 1 << 12, lateLife: time.Second / 2, maxTableAge: 40 * time.Second,
 		tidyEvery: time.Second, ForgetEvery: time.Second, auditEvery: 250 * time.Millisecond,
 		longestGap: 200 * time.Millisecond, stuckAfter: 100 * time.Millisecond, RegroupAfter: time.Second,
-		minSavedReach: 25 * value.Second, minSavedRows: 1 << 11, stableRows: 1 << 8,
+		longReach: 25 * value.Second, minSavedReach: 25 * value.Second, minSavedRows: 1 << 11, stableRows: 1 << 8,
 		series: []Series{
 			{reach: 100 * value.Second, Resolution: 5 * value.Second, widest: 15 * value.Second},
 			{reach: math.MaxInt64, Resolution: 15 * value.Second, widest: 5 * value.Minute, mergeFrom: 30 * value.Second},
 		},
 		minSliceRows: 1 << 9, maxSliceRows: 1 << 16, NarrowestSlice: 5 * value.Second,
-		closeAfter: 2 * value.Second, resaveAfter: value.Minute, saveEvery: time.Second, auditRest: 10,
+		closeAfter: 2 * value.Second, resaveAfter: value.Minute, saveEvery: time.Second / 2, auditRest: 10,
 	}
 }
 

@@ -73,17 +73,19 @@ func (z *Limits) IsSaved(v *View) bool {
 // DelaysSaving reports whether queries are waiting for the view's first build, so that its set should save nothing yet.
 func (v *View) DelaysSaving() bool { return v.Cold && v.Length() != ShortWindow }
 
-// SaveEvery is how often a node looks for shards whose turn it is.
-func (z *Limits) SaveEvery() time.Duration { return z.saveEvery / 2 }
+// SaveTick is how often a node looks for shards whose turn it is.
+func (z *Limits) SaveTick() time.Duration { return max(z.saveEvery/32, time.Second/2) }
 
-// MayLookForSaves reports whether it should now, having last looked at a time.
-func (z *Limits) MayLookForSaves(looked time.Time, at Moment) bool {
-	return z.rushLeft(1, at) == 0 || at.Now.Sub(looked) > 2*z.saveEvery
+// NextSave is when a shard has its next turn. The phase, from 0 to 1, should be random. All shards' cells close
+// together, so their turns are spread over the whole period, but for the rush of rules and the seconds before it.
+func (z *Limits) NextSave(phase float64, now time.Time) time.Time {
+	within := 2*z.rushLasts + time.Duration(phase*float64(z.saveEvery-3*z.rushLasts))
+	return now.Truncate(z.saveEvery).Add(z.saveEvery + within)
 }
 
 // SaveRetry is how long a shard rests after a failure that has followed so many others.
 func (z *Limits) SaveRetry(failures int) time.Duration {
-	const doublings = 8
+	const doublings = 6
 	return z.saveEvery << min(failures, doublings)
 }
 

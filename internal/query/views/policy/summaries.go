@@ -37,7 +37,7 @@ func (c Coverage) Serves() bool {
 }
 
 // IsLong reports whether a plan's window is so long that its coverage matters even while it has a view. An alert's is not.
-func (z *Limits) IsLong(plan *sql.Plan) bool { return z.SeriesOf(new(NewView(plan))) != nil }
+func (z *Limits) IsLong(plan *sql.Plan) bool { return new(NewView(plan)).reach() >= z.longReach }
 
 // NoteCoverage takes in that of a run whose window IsLong.
 func (v *View) NoteCoverage(c Coverage) {
