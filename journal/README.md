@@ -18,6 +18,7 @@ These are one story, oldest first.
 | [The flow](flow.md) | Keep the rows of alerts' windows in memory. Fold each pane once, and let it owe late rows. | Stands. |
 | [An event's cost on query nodes](flow-cost.md) | Number many-valued fields once, in the node's dictionary, and let the heap's goal fall slowly. | Stands. |
 | [The steady cost of query nodes](steady-cost.md) | Don't read open segments again for a new field, backfill beside the maintainer, and search the dictionary by buckets. | Stands. The goal is **missed**. |
+| [The cold start](cold-start.md) | First alerts scan, and are then folded together from one read of their rows. Only windows of hours have slices. | Stands. |
 | [Why query nodes had become dearer](cold-start-cost.md) | Keep table views only on demand, send no instalments while builds are short of processors, and save fewer slices. | Stands. |
 | [Several windows in one query](bands.md) | Cut the window into bands, each of which gets a view. | Stands. |
 | [Saved slices](saved-slices.md) | Save the results of long windows by lists of blocks, so that a restart scans little. | Stands. |

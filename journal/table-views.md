@@ -94,4 +94,4 @@ Their reach was 62 minutes, and the window moved only with queries. So a pane's 
 
 Table views served 1.7% of `steady`'s queries and cost its query nodes 0.12 µs an event. They made `whale`'s cold start refuse queries for half a minute. A trial that extended them to all tenants doubled the query nodes' cost, because the cube already folds each event once for half of all panes.
 
-The commit "Remove table views" took them out, and 8d5259aa still has them. A busy dataset's new panel now reads stored summaries, and scans the newest minute or two. The bug TAB4 went with them.
+Commit d60d1027 took them out, and 8d5259aa still has them. A busy dataset's new panel now reads stored summaries, and scans the newest minute or two. The bug TAB4 went with them.

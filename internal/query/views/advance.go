@@ -38,7 +38,7 @@ func (s *step) advance(backfilled *state.Backfill) error {
 		return err
 	}
 	if a.flow.Backfilled > 0 {
-		s.pace.Backfilled()
+		s.pace.BackfillNext()
 		s.counts.Add(tally.Backfilled, a.flow.Backfilled)
 	}
 	if err := a.shapeFlow(); err != nil {

@@ -11,7 +11,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/sql"
 )
 
-// A backfill takes seconds, and nobody waits for it. So it runs beside the maintainer, as builds do, and a later advance takes its rows in.
+// A backfill takes seconds, so it runs beside the maintainer, as builds do, and a later advance takes its rows in.
 
 // orderBackfill has the maintainer's goroutine start one, unless the last is not in yet. It needs set.mu.
 func (mt *maintainer) orderBackfill(lacked sql.Range, at policy.Moment) {
@@ -22,23 +22,28 @@ func (mt *maintainer) orderBackfill(lacked sql.Range, at policy.Moment) {
 	times, width := mt.policy.Backfill(lacked, from.DescribeFlow(), &mt.pace, mt.room(mt.pace.Rate(), at))
 	s := &step{maintainer: mt, from: from, cancelStep: func(error) {}}
 	mt.backfilling = s
-	mt.backfills.Add(1)
-	mt.startBackfill = func(ctx context.Context) {
-		defer mt.backfills.Add(-1)
-		mt.backfill(ctx, s, times, width)
-	}
+	mt.startBackfill = func(ctx context.Context) { mt.backfill(ctx, s, times, width) }
 }
 
 func (mt *maintainer) backfill(ctx context.Context, s *step, times sql.Range, width int64) {
+	select {
+	case mt.backfills <- struct{}{}:
+		defer func() { <-mt.backfills }()
+	case <-ctx.Done():
+		return
+	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	mt.set.mu.Lock()
 	s.cancelStep = cancel
+	awaited := mt.fill == filling && mt.builders[alertLane].isAwaited()
 	mt.set.mu.Unlock()
 
 	s.begin(ctx)
 	s.job.CPU.MarkBuild()
-	s.job.CPU.YieldToAlerts()
+	if !awaited {
+		s.job.CPU.Pace()
+	}
 	var read *state.Backfill
 	err := s.attempt(func() (err error) {
 		read, err = s.draft.Backfill(times, width, time.Now(), mt.lexiconOf)

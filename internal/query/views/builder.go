@@ -2,6 +2,7 @@ package views
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/beat"
@@ -91,18 +92,30 @@ func (b *builder) next(now time.Time, cancel context.CancelCauseFunc) *buildStep
 		mt.builds.withdraw(b)
 		return nil
 	}
-	if !mt.builds.enter(b, turn) {
+	invests := b.invests()
+	if !mt.builds.enter(b, b.rate.QueueTime(invests, now)) {
 		return nil
 	}
 	b.pace.Careful = careful
 	b.step = &step{maintainer: mt, from: mt.current(), shards: mt.set.shards, careful: careful, cancelStep: cancel}
 	for _, v := range mt.active {
 		if v.awaitsBuild() || v.Cold {
-			b.step.demands = append(b.step.demands, v.demand(now))
+			b.step.demands = append(b.step.demands, v.demand())
 		}
 	}
-	paced := mt.set.isOnlyWarming(now) || b.lane == panelLane && mt.set.capacity.PacesBuilds(now)
+	paced := invests || mt.set.isOnlyWarming(now) || b.lane == panelLane && mt.set.capacity.PacesBuilds(now)
 	return &buildStep{step: b.step, turn: turn, paced: paced, pace: &b.pace}
+}
+
+// invests reports whether the builder has a large first build to do, and no query waits for it. It needs set.mu, as does the next.
+func (b *builder) invests() bool {
+	return !b.isAwaited() && slices.ContainsFunc(b.mt.active, func(v *view) bool {
+		return v.Cold && laneOf(v.Turn()) == b.lane && policy.IsInvestment(v.Scan)
+	})
+}
+
+func (b *builder) isAwaited() bool {
+	return slices.ContainsFunc(b.mt.watches, func(w *watch) bool { return laneOf(w.view.Turn()) == b.lane })
 }
 
 // dueTurn returns the first turn in which the builder has a view to build. It needs set.mu.
@@ -113,12 +126,13 @@ func (b *builder) dueTurn(now time.Time) (first policy.Turn, due bool) {
 		if !v.awaitsBuild() {
 			continue
 		}
-		switch turn := v.Turn(now); {
+		switch turn := v.Turn(); {
 		case laneOf(turn) != b.lane:
 		case lacksFields(from, v):
 			if b.mt.widening.IsDue(now) && !b.mt.widens {
 				b.mt.hasten()
 			}
+		case b.mt.fill != notFilling && v.AwaitsFill():
 		case !due || turn < first:
 			first, due = turn, true
 		}

@@ -9,7 +9,7 @@ import (
 )
 
 // buildQueue bounds the builds that are under way on a node. Each step of one queues
-// again, so alerts of all tenants go before panels, and yet nobody waits for ever.
+// again, at the time that the policy gives it, so nobody waits for ever.
 type buildQueue struct {
 	mu   sync.Mutex
 	free int
@@ -29,11 +29,10 @@ type tenantLane struct {
 
 func (b *builder) tenantLane() tenantLane { return tenantLane{b.mt.set.dataset.Tenant, b.lane} }
 
-// enter reports whether a step may start now. If not, the builder is woken when it should ask again.
-func (q *buildQueue) enter(b *builder, turn policy.Turn) bool {
+// enter reports whether a step that is due at a time may start now. If not, the builder is woken when it should ask again.
+func (q *buildQueue) enter(b *builder, due time.Time) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	due := time.Now().Add(time.Duration(turn) * policy.TurnDelay)
 	if earlier, queued := q.waiting[b]; queued && earlier.Before(due) {
 		due = earlier
 	}
@@ -90,13 +89,6 @@ func (q *buildQueue) count() (waiting, running int) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	return len(q.waiting), q.running
-}
-
-// isBusy reports whether any builder is waiting, or has a long step under way.
-func (q *buildQueue) isBusy() bool {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	return len(q.waiting)+len(q.overlong) > 0
 }
 
 // withdraw takes a builder out of the queue, if it is there.

@@ -79,6 +79,7 @@ type published struct {
 	// backfilling is the step of the backfill under way, and backfilled what the next advance is to take in. Both may be nil.
 	backfilling *step
 	backfilled  *state.Backfill
+	fill        fill
 	// remnants are for the slices that have yet to be saved.
 	remnants saved.Remnants
 }
@@ -295,6 +296,7 @@ func (mt *maintainer) next() (s *step, work func() error) {
 	}
 	guarded := mt.isGuarded()
 	mt.advanceHeld = guarded && (order.AdvanceHeld || order.Kind == policy.Advance)
+	mt.followFill(order.Kind == policy.Advance && !guarded, at.Now)
 	switch {
 	case order.Kind == policy.Advance && !guarded:
 		if mt.backlog.Deletes {
@@ -325,8 +327,7 @@ func (mt *maintainer) isGuarded() (guarded bool) {
 func (mt *maintainer) status(at policy.Moment) policy.Status {
 	s := mt.current()
 	return policy.Status{
-		Urgent: mt.urgent || mt.isDue(), Guarded: mt.isGuarded(),
-		Repairing: s.IsRepairing(), Tidying: len(mt.untidy) > 0, Backfills: int(mt.backfills.Load()), BuildsWait: mt.builds.isBusy,
+		Urgent: mt.urgent || mt.isDue(), Guarded: mt.isGuarded(), Repairing: s.IsRepairing(), Tidying: len(mt.untidy) > 0,
 		Flow: s.DescribeFlow, Gaps: s.GapsInFlow, Room: func() policy.Room { return mt.room(mt.pace.Rate(), at) },
 	}
 }
@@ -341,7 +342,7 @@ func (mt *maintainer) demands(now time.Time) []demand {
 			}
 			mt.widens = mt.advancing
 		}
-		demands = append(demands, v.demand(now))
+		demands = append(demands, v.demand())
 	}
 	return demands
 }

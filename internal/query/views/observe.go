@@ -21,6 +21,7 @@ func (set *viewSet) observe(q *query, shards []logtypes.Shard, at policy.Moment)
 		return nil
 	}
 	v, repeated := set.remember(q.job.Plan, at)
+	lacksAlerts := set.onStandby && !set.hasAlerts()
 	q.repeated = repeated
 	if v != nil {
 		v.NoteCoverage(q.coverage)
@@ -35,7 +36,11 @@ func (set *viewSet) observe(q *query, shards []logtypes.Shard, at policy.Moment)
 		set.deactivate(v)
 		v.standby = false
 	case v != nil && (v.Active || set.admits(v, q, set.firstSights.together, at)):
-		set.maintain(v, q, at.Now)
+		q.scansCold = set.holdBack(v, q, at.Now)
+		if !q.scansCold {
+			set.maintain(v, q, at.Now)
+			q.scansCold = v.AwaitsFill() && policy.IsInvestment(v.Scan)
+		}
 	}
 	if policy.HasPaused(set.asked, at.Now) {
 		set.askedSince = at.Now
@@ -44,6 +49,9 @@ func (set *viewSet) observe(q *query, shards []logtypes.Shard, at policy.Moment)
 	// The shards' queries now come here, and would otherwise each find this node cold in turn.
 	if set.onStandby && policy.TakesOver(func() int64 { return q.scanWork(sql.AllTime) }, at) {
 		set.takeOver(at.Now)
+		if lacksAlerts && set.hasAlerts() && policy.IsInvestment(q.scanWork(policy.AlertWindow(q.job.Plan.Now))) {
+			set.orderFill()
+		}
 	}
 	if v == nil || !v.Active {
 		return nil
@@ -129,7 +137,7 @@ func (set *viewSet) noteFirstSight(v *view, q *query, at policy.Moment) {
 	}
 	f.together++
 	if !policy.IsDashboard(f.together) {
-		if v != nil && !v.Summarized && policy.MayBePanel(q.job.Plan) {
+		if v != nil && !v.Summarized && !v.IsAlert() && policy.MayBePanel(q.job.Plan) {
 			f.early = append(f.early, earlyPanel{v, q.job.Plan})
 			q.early, q.earlyUntil = v, f.since.Add(policy.TogetherWithin)
 		}
@@ -155,7 +163,7 @@ func (set *viewSet) takeOver(now time.Time) {
 		switch {
 		case !v.standby:
 		case lasting || v.Length() == policy.ShortWindow:
-			v.TakeOver(now)
+			v.Slide(now)
 			set.activate(v, now)
 		default:
 			set.onStandby = true

@@ -84,6 +84,9 @@ func (m *Manager) scanGroups(ctx context.Context, job *scan.Job, snapshots []sca
 			defer func() { q.view.interest.end(ctx.Err() != nil) }()
 		}
 	}
+	if at := slices.IndexFunc(queries, func(q query) bool { return q.scansCold }); at >= 0 && !job.WarmOnly {
+		defer queries[at].set.queueToScan(ctx)()
+	}
 	var scanning, waited bool
 	for _, q := range queries {
 		if q.summarized {
@@ -147,6 +150,8 @@ type query struct {
 	repeated, summarized, needsNoView bool
 	// scanning is set if it has one of waiting.places, and waited if it is in waiting.count.
 	scanning, waited bool
+	// scansCold is set for a large alert whose view is yet to be built.
+	scansCold bool
 	// crowdedOut is set if it would have a view, but for its set's capacity.
 	crowdedOut bool
 	// early is the view that it gets if enough other new queries come by earlyUntil, or nil.

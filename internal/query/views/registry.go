@@ -78,6 +78,11 @@ type viewSet struct {
 	warmed      time.Time
 	firstSights firstSights
 	capacity    policy.Capacity
+	// heldBack has its first alerts, until they are built together.
+	heldBack []*view
+	rent     policy.Rent
+	// coldScans has room for each alert that may scan for want of its view. It needs no lock.
+	coldScans chan struct{}
 	// resets counts the times that steps have failed for good since a query was last served.
 	resets int
 }
@@ -90,7 +95,7 @@ func (m *Manager) withSet(key setKey, shards []logtypes.Shard, f func(*viewSet))
 		m.mu.RUnlock()
 		m.mu.Lock()
 		if m.sets[key] == nil {
-			m.sets[key] = &viewSet{setKey: key, manager: m, views: map[sql.Fingerprint][]*view{}}
+			m.sets[key] = &viewSet{setKey: key, manager: m, views: map[sql.Fingerprint][]*view{}, coldScans: make(chan struct{}, policy.ColdScans)}
 		}
 		m.mu.Unlock()
 		m.mu.RLock()
@@ -222,6 +227,10 @@ func (set *viewSet) forget(now time.Time) (empty bool) {
 	if now.Sub(set.firstSights.since) > policy.TogetherWithin {
 		set.firstSights.early = nil
 	}
+	set.heldBack = slices.DeleteFunc(set.heldBack, func(held *view) bool {
+		lapsed, _, _ := held.Lapse(now)
+		return lapsed
+	})
 	for key, views := range set.views {
 		views = slices.DeleteFunc(views, func(v *view) bool {
 			maintenance, standby, gone := v.Lapse(now)
@@ -229,7 +238,7 @@ func (set *viewSet) forget(now time.Time) (empty bool) {
 				set.deactivate(v)
 			}
 			v.standby = v.standby && !standby
-			if gone || !v.Active && !v.standby {
+			if gone || !v.Active && !v.standby && !slices.Contains(set.heldBack, v) {
 				set.setPlan(v, nil)
 			}
 			if gone {

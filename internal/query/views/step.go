@@ -43,8 +43,8 @@ type demand struct {
 	build uint64
 }
 
-func (v *view) demand(now time.Time) demand {
-	d := demand{View: v.View, id: v.id, of: v, plan: v.plan, spreader: v.spreader, turn: v.Turn(now)}
+func (v *view) demand() demand {
+	d := demand{View: v.View, id: v.id, of: v, plan: v.plan, spreader: v.spreader, turn: v.Turn()}
 	if v.awaitsBuild() {
 		d.build = v.buildsWanted
 	}

@@ -98,7 +98,9 @@ func (s *step) tidyView(d *demand, room policy.Room, hasTime func() bool) (done 
 	if s.limits.NeedsBuild(&d.View, panes, s.site()) {
 		s.lacking = append(s.lacking, d.id)
 	}
-	if due := s.policy.Consolidations(&d.View, panes, s.site()); len(due) > 0 {
+	site := s.site()
+	site.Phase = s.pace.Phase()
+	if due := s.policy.Consolidations(&d.View, panes, site); len(due) > 0 {
 		if err := s.draft.Consolidate(d.id, due, hasTime); err != nil || s.Failed(d.id) {
 			return true, err
 		}

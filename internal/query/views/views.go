@@ -86,8 +86,11 @@ type Manager struct {
 	store  *saved.Store
 
 	counts tally.Counts
-	// busy and saving are in nanoseconds. maintained counts the active views, and backfills those under way.
-	busy, saving, maintained, backfills atomic.Int64
+	// busy and saving are in nanoseconds. maintained counts the active views.
+	busy, saving, maintained atomic.Int64
+
+	// backfills has room for each that may be under way. Their rows are not charged until an advance takes them in.
+	backfills chan struct{}
 
 	builds      buildQueue
 	usage       usage
@@ -134,6 +137,7 @@ func New(cfg Config, logger *slog.Logger) *Manager {
 	m.grouping.Store(new(place.NewGrouping(1, cfg.Hurry)))
 	slots := cfg.CPU.Slots()
 	m.builds = buildQueue{free: policy.Builders(slots), waiting: map[*builder]time.Time{}, overlong: map[tenantLane]int{}}
+	m.backfills = make(chan struct{}, policy.Builders(slots))
 	m.waiting.places, m.waiting.rulePlaces = make(chan struct{}, policy.Scanners(slots)), make(chan struct{}, policy.Scanners(slots))
 	m.unpublished.tenants = map[shard.TenantID]int64{}
 	m.usage.tenants = map[shard.TenantID]*tenantUsage{}

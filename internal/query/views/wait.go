@@ -98,7 +98,7 @@ func (q *query) newWaiter() *waiter {
 	job := q.job
 	return &waiter{query: q, wait: policy.Wait{GaveUp: q.scanning}, facts: policy.Query{
 		Length: policy.LengthOf(job.Plan.Range, job.Plan.Now), Alert: job.CPU.Priority() == admit.Alert,
-		ForRule: job.ForRule, Held: job.Held, Hedge: job.Hedge, Spreads: job.Spreader != nil,
+		ForRule: job.ForRule, Held: job.Held, Hedge: job.Hedge, Spreads: job.Spreader != nil, ScansCold: q.scansCold,
 		WindowRows: sync.OnceValue(q.rowsInWindow), Peers: job.CPU.Peers,
 	}}
 }
@@ -266,7 +266,7 @@ func (w *waiter) progress(ctx context.Context, mt *maintainer, now time.Time) po
 	if mt.advancing {
 		p.AdvanceAge, p.NeedsAdvance = now.Sub(mt.advanceBegan), lacks || mt.current() == nil
 	}
-	p.Turn = w.view.Turn(now)
+	p.Turn = w.view.Turn()
 	b := &mt.builders[laneOf(p.Turn)]
 	p.Rate, p.PassedOver = b.rate, w.view.Cold && w.view.passedOver && w.set.capacity.PacesBuilds(now)
 	if b.step != nil {

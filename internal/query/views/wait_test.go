@@ -183,7 +183,7 @@ func TestNoPanelComesInInstalmentsWhileBuildsQueue(t *testing.T) {
 		t.Error("an idle node would not scan")
 	}
 	mt.builds.free = 0
-	mt.builds.enter(&mt.builders[panelLane], policy.LastTurn)
+	mt.builds.enter(&mt.builders[panelLane], time.Now())
 	if mt.MustScan(t.Context(), q.job, q.snapshots) {
 		t.Error("it would scan beside the builds")
 	}

@@ -27,9 +27,6 @@ const (
 	standbyLife = 10 * time.Minute
 	// These are the longest ShortWindow and MediumWindow.
 	shortWindow, mediumWindow = 10 * value.Minute, 2 * value.Hour
-	// An alert that is taken over is built from buildLead before its next run. batchEvery keeps the batches of those few,
-	// and is short enough for their columns to stay decoded in between.
-	buildLead, batchEvery = 6 * time.Second, 5 * time.Second
 )
 
 // A Length is a class of windows.
@@ -73,8 +70,6 @@ type View struct {
 	Runs int
 	// Opened is when a query last asked for the view to be made here. It is zero for a view that was taken over.
 	Opened time.Time
-	// NotBefore is in the future for a view that was taken over, and whose query is not due for a while.
-	NotBefore time.Time
 	// Scan is the work of a plain scan, or zero if that is unknown. Upkeep is the view's share of its set's steps since the last run.
 	Scan, Upkeep int64
 
@@ -125,7 +120,7 @@ func (v *View) Note(plan *sql.Plan, at Moment) {
 		}
 		v.Window, v.Now = plan.Range, plan.Now
 	}
-	v.Seen, v.NotBefore = at.Now, time.Time{}
+	v.Seen = at.Now
 }
 
 // isOverdue reports whether the query has missed two runs, and has not come for at least grace.
@@ -154,17 +149,6 @@ func (v *View) Slide(now time.Time) {
 	v.Window.Max, v.Now = grid.Later(v.Window.Max, passed), grid.Later(v.Now, passed)
 }
 
-// TakeOver is Slide for a view whose query has yet to come here. All of a node's views are then cold
-// at once, but each rule comes only once a minute. So an alert is not expected until shortly before its next run.
-func (v *View) TakeOver(now time.Time) {
-	untilRun := assumedPeriod - now.Sub(v.Seen)%assumedPeriod
-	// One that was due just now may have failed with its node, and be about to be tried again.
-	if v.Length() == ShortWindow && untilRun > buildLead && untilRun < assumedPeriod-time.Second {
-		v.NotBefore = now.Add((untilRun - buildLead).Round(batchEvery))
-	}
-	v.Slide(now)
-}
-
 // Length classes the view's window.
 func (v *View) Length() Length { return LengthOf(v.Window, v.Now) }
 
@@ -176,8 +160,8 @@ func (v *View) reach() int64 {
 	return max(v.Now-v.Window.Min, 0)
 }
 
-// isAlert reports whether the window is short and recent, and so worth keeping the rows of.
-func (v *View) isAlert() bool {
+// IsAlert reports whether the window is short and recent, and so worth keeping the rows of.
+func (v *View) IsAlert() bool {
 	return v.Length() == ShortWindow && v.reach() <= shortWindow+value.Minute
 }
 

@@ -152,7 +152,7 @@ func (z *Limits) retireSegments(f meta.Flow, views []*View, p *Pace, room Room, 
 	}
 	for i, s := range f.Closed {
 		startsIn := func(v *View) bool {
-			return !v.isAlert() && grid.Overlap(s.Times, sql.Range{Min: max(v.Window.Min, f.Floor),
+			return !v.IsAlert() && grid.Overlap(s.Times, sql.Range{Min: max(v.Window.Min, f.Floor),
 				Max: max(grid.Later(v.Window.Min, v.Stride), f.Floor)})
 		}
 		if bytes <= capacity && (s.Times.Max >= p.alertsFrom || slices.ContainsFunc(views, startsIn)) {
@@ -186,12 +186,7 @@ func (*Limits) CatchesUpEarly(v *View) bool { return v.Length() != ShortWindow }
 
 // lackedRows returns the earliest times that a set should backfill now, if any.
 func (z *Limits) lackedRows(s Status, p *Pace, at Moment) sql.Range {
-	// Queries are waiting for builds, and nobody for a backfill.
-	if at.Now.Before(p.backfillDue) || at.CPU >= Busy || s.BuildsWait() {
-		return sql.NoTime
-	}
-	room := s.Room()
-	if s.Backfills >= max(room.Slots/4, 1) { // All of a cold node's flows fall due together, and would take every processor.
+	if !p.IsBackfillDue(at.Now) {
 		return sql.NoTime
 	}
 	f := s.Flow()
@@ -210,7 +205,7 @@ func (z *Limits) lackedRows(s Status, p *Pace, at Moment) sql.Range {
 	for _, kept := range f.Closed[max(len(f.Closed)-maxNewSegments, 0):] {
 		rows, bytes = rows+int64(kept.Rows), bytes+kept.Bytes-kept.TextBytes
 	}
-	if f.RowsIn(wanted, 1<<40)*(bytes/rows) > room.closedBytes/8*7 {
+	if f.RowsIn(wanted, 1<<40)*(bytes/rows) > s.Room().closedBytes/8*7 {
 		return sql.NoTime
 	}
 	return gaps[0]
@@ -230,8 +225,11 @@ func (z *Limits) Backfill(lacked sql.Range, f meta.Flow, p *Pace, room Room) (ti
 	return times.Intersect(lacked), width
 }
 
-// Backfilled is told that an advance has taken in a backfill. The next may follow at once.
-func (p *Pace) Backfilled() { p.backfillDue = time.Time{} }
+// BackfillNext lets a backfill follow at once, as it may when an advance has taken in the last.
+func (p *Pace) BackfillNext() { p.backfillDue = time.Time{} }
+
+// IsBackfillDue reports whether the set has yet to look for rows that its flow lacks.
+func (p *Pace) IsBackfillDue(now time.Time) bool { return !now.Before(p.backfillDue) }
 
 // WantsEarlyRows reports whether a flow that lacks the rows which are dated ahead should try to read them now.
 func (z *Limits) WantsEarlyRows(p *Pace, views []*View, now time.Time) bool {
@@ -280,7 +278,7 @@ func (z *Limits) EdgesRead(p *Pace, took time.Duration, now time.Time) {
 func (z *Limits) Edges(views []*View, site Site, p *Pace, panes PaneFinder) (edges []Edge) {
 	var own []Edge
 	for i, v := range views {
-		if v.isAlert() || v.Cold || p.clock-v.Now < v.Stride/8 {
+		if v.IsAlert() || v.Cold || p.clock-v.Now < v.Stride/8 {
 			continue
 		}
 		start := grid.Later(v.Window.Min, v.Stride)

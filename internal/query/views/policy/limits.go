@@ -160,9 +160,9 @@ const (
 	MaxAnnouncedBlocks = 1 << 16
 	// RemnantLife outlasts the runs that a dashboard must have before it is saved.
 	RemnantLife = 5 * time.Minute
-	// BuildTurn is how long a build's step keeps its place in the node's queue. TurnDelay is how much longer
+	// BuildTurn is how long a build's step keeps its place in the node's queue. turnDelay is how much longer
 	// a build waits there than one of the turn before.
-	BuildTurn, TurnDelay = time.Second, 10 * time.Second
+	BuildTurn, turnDelay = time.Second, 10 * time.Second
 	// WarmingLasts is how long a set counts as only warming after a handover last asked for it, unless a query comes.
 	WarmingLasts = time.Second
 	// SaveTimeout bounds the making of one shard's next slices.

@@ -13,7 +13,7 @@ const (
 	// ViewBytes is about what remembering one takes, and planBytes what its plan adds while it is maintained or on standby.
 	ViewBytes, planBytes = 256, 5 << 10
 	// ordinaryPlanBytes is as sql.Plan counts them.
-	ordinaryPlanBytes = 8 << 10
+	ordinaryPlanBytes = 16 << 10
 	// bytesPerRow is a guess at what a row takes in memory while a step works on it.
 	bytesPerRow = 256
 	// maxDeletedRows bounds the deleted rows that a step holds. Past it, panes are built again instead.

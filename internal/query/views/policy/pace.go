@@ -57,8 +57,11 @@ type Pace struct {
 
 // NewPace is for a set that begins now. The phase should be random.
 func (z *Limits) NewPace(phase float64, now time.Time) Pace {
-	return Pace{phase: phase, advanced: now, tidied: now, backfillDue: now.Add(z.backfillAfter), deleteFields: map[string]time.Time{}}
+	return Pace{phase: phase, advanced: now, tidied: now, backfillDue: now.Add(z.backfillAfter + time.Duration(phase*float64(z.backfillAfter/2))), deleteFields: map[string]time.Time{}}
 }
+
+// Phase is the one that it began with.
+func (p *Pace) Phase() float64 { return p.phase }
 
 // Rate is the rows that arrive in a second.
 func (p *Pace) Rate() float64 { return p.rate }
@@ -70,7 +73,7 @@ func (z *Limits) BeginAdvance(p *Pace, views []*View, clock, logTime, floor int6
 	const margin = 10 * value.Second
 	from := int64(math.MaxInt64)
 	for _, v := range views {
-		if v.isAlert() {
+		if v.IsAlert() {
 			from = min(from, p.clock-v.reach()-margin)
 		}
 	}

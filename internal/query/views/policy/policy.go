@@ -80,6 +80,8 @@ type Site struct {
 	// Cutoff and Floor are as in meta.Flow.
 	Cutoff, Floor int64
 	Retention     time.Duration
+	// Phase is the set's, and is given only for Consolidations.
+	Phase float64
 	// The rest is set only for Build. Datasets are by snapshot.
 	Datasets []*shard.Dataset
 	Blocks   func(sql.Range) []meta.Block

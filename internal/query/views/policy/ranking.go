@@ -32,7 +32,7 @@ const (
 // worth ranks a view whose query is expected so many more times.
 func (v *View) worth(runs int, at Moment) float64 {
 	large := int64(LargeScan)
-	if v.isAlert() && (v.Active || v.Runs > 1) && !at.shortOfMemory() { // Its panes can be folded from the kept rows.
+	if v.IsAlert() && (v.Active || v.Runs > 1) && !at.shortOfMemory() { // Its panes can be folded from the kept rows.
 		large /= buildScans
 	}
 	scan := min(cmp.Or(v.Scan, large), large)
@@ -64,16 +64,8 @@ func (at Moment) affords(worth float64) bool { return worth >= 1 || worth > 0 &&
 // A Turn orders a set's builds: by what they save soon, for the rows that they read. The lowest goes first.
 type Turn int
 
-// LastTurn comes after every Length.
-const LastTurn = Turn(LongWindow) + 1
-
-// Turn puts the shorter windows first, and last the views whose queries are not expected yet.
-func (v *View) Turn(now time.Time) Turn {
-	if now.Before(v.NotBefore) {
-		return LastTurn
-	}
-	return Turn(v.Length())
-}
+// Turn puts the shorter windows first.
+func (v *View) Turn() Turn { return Turn(v.Length()) }
 
 // A Candidate is a query that has just come, and whose view is not maintained.
 type Candidate struct {

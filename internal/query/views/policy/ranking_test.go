@@ -98,26 +98,6 @@ func TestAFrugalNodeKeepsOnlyTheViewsThatPay(t *testing.T) {
 	}
 }
 
-func TestAnAlertThatIsTakenOverGetsItsTurnShortlyBeforeItIsDue(t *testing.T) {
-	for untilRun := time.Second; untilRun < assumedPeriod-time.Second; untilRun += 700 * time.Millisecond {
-		due := noon.Add(untilRun)
-		over := func(width time.Duration) *View {
-			seen := due.Add(-3 * assumedPeriod)
-			v := NewView(slidingPlan(seen, width))
-			v.Seen = seen
-			v.TakeOver(noon)
-			return &v
-		}
-		alert, panel := over(5*time.Minute), over(24*time.Hour)
-		if soon := due.Add(-buildLead / 2); alert.Turn(soon) >= panel.Turn(soon) {
-			t.Errorf("an alert that is due in %v is still behind a panel just before", untilRun)
-		}
-		if untilRun > buildLead+batchEvery && alert.Turn(noon) <= panel.Turn(noon) {
-			t.Errorf("an alert that is not due for %v holds up a panel", untilRun)
-		}
-	}
-}
-
 func TestALongPanelGetsAViewAtFirstSightIfItResumesOrIsHuge(t *testing.T) {
 	week := &sql.Plan{Now: 7 * value.Day, Range: sql.Range{Max: 7 * value.Day}}
 	for _, c := range []struct {

@@ -67,10 +67,7 @@ type Status struct {
 	Guarded bool
 	// Repairing and Tidying say that such work has been begun.
 	Repairing, Tidying bool
-	// Backfills counts those under way on the node. BuildsWait reports whether any of its builds is queued or long.
-	Backfills  int
-	BuildsWait func() bool
-	Flow       func() meta.Flow
+	Flow               func() meta.Flow
 	// Gaps is state.Epoch.GapsInFlow.
 	Gaps func(r sql.Range, generation int) []sql.Range
 	Room func() Room

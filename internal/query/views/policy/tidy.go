@@ -139,7 +139,7 @@ func (z *Limits) Rollups(v *View, panes []meta.Pane, width int64, site Site, roo
 
 // Consolidations implements Policy. It picks the panes of several fragments that late rows have stopped coming to.
 func (z *Limits) Consolidations(v *View, panes []meta.Pane, site Site) (due []sql.Range) {
-	x, quiet := v.extentIn(site), site.Cutoff-z.quietPane
+	x, quiet := v.extentIn(site), site.Cutoff-z.quietPane-int64(site.Phase*float64(z.quietPane/3*2)) // All sets' panes end together.
 	// It costs as much as several queries' merging, so the pane must have those still to come.
 	if x.Min > 0 {
 		x.Min = max(grid.Later(x.Min, minUses*v.nextStride()), x.edgeUntil)

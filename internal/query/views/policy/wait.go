@@ -41,6 +41,8 @@ type Query struct {
 	Alert, ForRule, Held, Hedge, Spreads bool
 	// Scanning says that it holds one of the node's places for scanning what a step will cover.
 	Scanning bool
+	// ScansCold says that it is an alert whose first build is an investment.
+	ScansCold bool
 	// Reading is nil if no state can serve it.
 	Reading *meta.ReadingCost
 	// WindowRows counts the rows of the blocks that overlap its window, and Peers its tenant's queries.
@@ -160,7 +162,7 @@ func (z *Limits) Read(q *Query, w *Wait, at Moment) ReadOrder {
 func (z *Limits) isWorthWaiting(q *Query, w *Wait, at Moment) bool {
 	r := q.Reading
 	switch {
-	case (q.PutOff || at.frugal()) && q.Rows() < LargeScan:
+	case q.scansSooner(), (q.PutOff || at.frugal()) && q.Rows() < LargeScan:
 		return false
 	case r == nil:
 		return w.UselessEpochs <= maxEpochs && q.WindowRows() > z.waitRows
