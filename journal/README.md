@@ -118,6 +118,7 @@ These are one story, oldest first.
 | [Waking less](wake-ups.md) | BLAKE3, raw socket calls, coalesced reads, a thrifty read index, and hints that lead senders to the gatherer. | Stands. |
 | [Between hosts](between-hosts.md) | Bytes are near their floor, so send fewer packets: a slower beat, and upkeep that waits for it. | Stands. |
 | [The write path near its floor](write-path-floor.md) | Blob nodes keep large fresh blocks only for the query nodes. Kernels for nested OTLP and for Loki's JSON. The library's zstd stays. | Stands. Its table of protocols replaces that of Direct decoders. |
+| [The write path at full size](write-path-trimmed.md) | Large groups never skip a tick, and leave in five phases in large clusters. Dying segments are copied only when room matters. Huge pages for ingest nodes. | Stands. |
 | [The cost of storage](storage-cost.md) | Merge in vectors. Write fresh blocks to disk from the request, and serve them from it. | Stands. It replaces the write path's cached segments. |
 | [The block format](block-format.md) | One layout, with two efforts of compression. | Its Huffman-coded planes were **replaced** by the next page. |
 | [Clustering](clustering.md) | Sort kept blocks by keys that a trial chooses, in stripes that end at round times. Index words by page. | Short stripes for prose, and its figures against ClickHouse, were **replaced** by cold searches. |
