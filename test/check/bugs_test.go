@@ -123,7 +123,7 @@ var plantedBugs = []plantedBug{
 	{history.Refusals, "a batch whose refusal is paced goes on to be saved", "httpserver/door.go",
 		"c.door.NotePaced()\n", "c.door.NotePaced()\nvar h fasthttp.RequestHeader\n" +
 			"if h.Read(bufio.NewReader(bytes.NewReader(request))) == nil && c.door.Take(&h) != nil {\n" +
-			"c.door.Take(&h)(Call{context.Background(), request[len(request)-h.ContentLength():], &keptReply{header: http.Header{}}})\n}\n", writeFlood},
+			"c.door.Take(&h)(Call{context.Background(), request[len(request)-h.ContentLength():], new(Rest), &keptReply{header: http.Header{}}})\n}\n", writeFlood},
 	{history.Once, "a batch that is served at the door loses its key", "api/door.go", "Dataset: name, Key: key,", "Dataset: name, Key: key[:0],", writeFlood},
 	{history.Retention, "a change of settings forgets the expiry", "shard/apply_route.go",
 		"d.Exists, d.Settings = true, r.Settings", "d.Exists, d.Settings, d.Expiry = true, r.Settings, Expiry{}", kills},
