@@ -20,6 +20,7 @@ These are one story, oldest first.
 | [The steady cost of query nodes](steady-cost.md) | Don't read open segments again for a new field, backfill beside the maintainer, and search the dictionary by buckets. | Stands. The goal is **missed**. |
 | [The cold start](cold-start.md) | First alerts scan, and are then folded together from one read of their rows. Only windows of hours have slices. | Stands. |
 | [Why query nodes had become dearer](cold-start-cost.md) | Keep table views only on demand, send no instalments while builds are short of processors, and save fewer slices. | Stands. |
+| [What query nodes fetch](cheap-reads.md) | Keep stored columns for five minutes, allow more garbage, put the heap in huge pages, and spread no scan within one machine. | Stands. The goal is **missed**. |
 | [Several windows in one query](bands.md) | Cut the window into bands, each of which gets a view. | Stands. |
 | [Saved slices](saved-slices.md) | Save the results of long windows by lists of blocks, so that a restart scans little. | Stands. |
 | [The cost of queries](query-cost.md) | Keep a backfilled dataset narrow, and merge quiet panes once. Larger groups of shards lost. | Stands. |
@@ -72,7 +73,7 @@ These are one story, oldest first.
 | [Held snapshots](held-snapshots.md) | A statement's hold is a lease that its coordinator renews. A long read holds only its own blobs. | Stands. |
 | [JSON and ordered aggregates](json-and-ordered-aggregates.md) | Rebuild flattened objects in the scan. Three new states serve the new aggregates. | Stands. |
 | [Patterns, lists and stars](text-search.md) | Look for literals first, then run a DFA. Read a `*` only for the events in the answer. | Stands. |
-| [Cache by need](cache-by-need.md) | Drop what has gone unused for as long as its memory costs as much as making it again. | Stands. |
+| [Cache by need](cache-by-need.md) | Drop what has gone unused for as long as its memory costs as much as making it again. | Stands. Stored columns [stay longer](cheap-reads.md), and the collector has more room. |
 | [Word search](word-search.md) | A Bloom filter of words in each kept block. | [Clustering](clustering.md) replaced the filter by an index. |
 | [Equal requests](equal-requests.md) | Tell a shipper when a repeat that may be meant as new was not saved, or keep it if the dataset says so. A syslog daemon's request is never left out on a guess. | Stands. |
 | [Counting an id once](event-ids.md) | Claim the ids of documents and spans in the home shard, and let only a receipt make one a repeat. | Claims stand. What followed a forgotten one was **replaced** by marks. |

@@ -2,7 +2,7 @@
 
 **Problem.** A run at full size ended with query nodes fetching 170 bytes an event, five times its block. Settled, they took 1.25 µs an event, against a bar of 0.9.
 
-**Result.** The 170 bytes were the overload's, and a healthy node fetches a third of that. What it fetched twice is now mostly gone. The processor time fell by about a tenth, so these changes alone **miss** the bar.
+**Result.** The 170 bytes were the overload's, and a healthy node fetches a third of that. What it fetched twice is now mostly gone. The processor time fell by about a tenth, and by as much again with huge pages. These changes alone **miss** the bar.
 
 ## Each fetch, by its cause
 
@@ -40,6 +40,19 @@ The costs "before" are from the merged profiles of 64 hosts at 40M events/s. Tha
 
 The pair in the last column ran side by side, at 200,000 events/s on two cores each, for 50 s after 140. Query nodes took **2.10 µs before and 1.78 after.** Unchanged roles differed by 3 to 23% in the same direction, so the true gain is likely smaller.
 The warm-up took 93 CPU-seconds in both. Neither gave a wrong answer. The old build missed the limits on alerts and panels, and the new one none.
+
+## Huge pages, a third time
+
+A query node's heap now lies in huge pages, up to three quarters of its budget. Nearly all of its work waits for memory, and in a virtual machine each miss of the TLB walks two sets of tables.
+These are two pairs as above, for 50 s after 120, with the cores swapped between them.
+
+| Small pages, and huge ones | Query nodes, µs an event | The other roles | Query nodes' CPU-seconds in the warm-up | Peak of all roles, GB |
+| --- | --: | --: | --: | --: |
+| First pair | 1.84, **1.50** | 2.31, 2.16 | 93, 80 | 10.9, 10.7 |
+| Second pair | 1.73, **1.53** | 2.37, 2.36 | 100, 90 | 9.8, 10.0 |
+
+[Two](cache-by-need.md) [earlier](flow-cost.md) tries were taken back, the second because a fresh huge page cost three times what small ones did. Here touching fresh memory took 0.05 ns a byte in huge pages, and 0.64 in small ones.
+I did not find why that differs. This machine had 60 GB free, and a kernel whose memory is all page cache must compact it first. **So a machine that is full of page cache may lose,** while the heap grows.
 
 ## What stands in the way
 

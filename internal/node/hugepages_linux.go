@@ -1,9 +1,12 @@
+//go:build !race
+
 package node
 
 import (
 	"bytes"
 	"os"
 	"reflect"
+	"runtime"
 	"runtime/debug"
 
 	"github.com/prometheus/procfs"
@@ -11,7 +14,7 @@ import (
 )
 
 // In a virtual machine each miss of the TLB walks two sets of page tables, and a process that has just
-// woken misses all the time. All of this is only advice. See journal/write-path-trimmed.md.
+// woken misses all the time. All of this is only advice. See journal/write-path-trimmed.md and cheap-reads.md.
 
 // mapProgramHugely has the kernel keep the program's code and constants in huge pages, which all of a host's
 // nodes share. Whether they already are depends on how its file was written. It may take 100 ms.
@@ -34,14 +37,13 @@ func mapProgramHugely() {
 	}
 }
 
-// preferHugePages has the kernel back the start of the heap with huge pages, where it does so only on request.
-// It is for a heap that keeps its size, since a fresh huge page can cost a virtual machine three times what small ones do.
+// preferHugePages has the kernel back up to so many bytes at the start of the heap with huge pages, where it does so only on request.
 //
 // The runtime has no setting for this. But it never unmaps, and fills its lowest free addresses first. So
-// one untouched allocation, advised and then dropped, marks the addresses that the heap will use.
-func (n *node) preferHugePages() {
+// untouched allocations, advised and then dropped, mark the addresses that the heap will use.
+func (n *node) preferHugePages(mostBytes int64) {
 	// A huge page is resident as a whole, which only a large budget has the margin for.
-	const leastBudget, mostBytes = 1 << 30, 384 << 20
+	const leastBudget, leastMargin = 1 << 30, 768 << 20
 	budget := min(n.memory, machineMemory())
 	if budget < leastBudget {
 		return
@@ -54,6 +56,17 @@ func (n *node) preferHugePages() {
 	if !bytes.Contains(mode, []byte("[madvise]")) || bytes.HasPrefix(overcommit, []byte("2")) || !unlimited {
 		return
 	}
-	_ = unix.Madvise(make([]byte, min(budget/4, mostBytes)), unix.MADV_HUGEPAGE)
+	adviseHeap(min(budget-max(budget/4, leastMargin), mostBytes))
 	debug.FreeOSMemory()
+}
+
+// adviseHeap allocates in pieces, since the runtime clears all of an allocation that has a single used page.
+func adviseHeap(bytes int64) {
+	const pieceBytes = 64 << 20
+	pieces := make([][]byte, bytes/pieceBytes)
+	for i := range pieces {
+		pieces[i] = make([]byte, pieceBytes)
+		_ = unix.Madvise(pieces[i], unix.MADV_HUGEPAGE)
+	}
+	runtime.KeepAlive(pieces)
 }

@@ -36,6 +36,9 @@ const idleHeapBytes = 16 << 20
 // partly filled spans of its own, and each makes garbage while the collector runs.
 const bytesPerProcessor = 32 << 20
 
+// smallHeapBytes is about the heap of a busy node that keeps no data in memory.
+const smallHeapBytes = 384 << 20
+
 // assumedMachineBytes stands in where the machine does not say.
 const assumedMachineBytes = 8 << 30
 

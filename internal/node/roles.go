@@ -69,7 +69,7 @@ func (n *node) beIngest() error {
 		return err
 	}
 	n.spareCollections()
-	n.preferHugePages()
+	n.preferHugePages(smallHeapBytes)
 	batchBytes := n.largestBatchBytes()
 	n.ceiling = n.newCeiling()
 	withinBudget := n.limitsWithinBudget(n.memory)
@@ -150,6 +150,7 @@ func (n *node) beQuery() error {
 	}
 	n.dependOn(hungDisk(n.diskWatch.OldestRead, cacheHungAfter)) // No query waits for a write.
 	n.collectOften(heapGoal{})
+	n.preferHugePages(n.memory)
 	n.tasks = append(n.tasks, n.gauge.Run)
 	takeShortTimeSlices()
 	role, err := query.New(query.Config{

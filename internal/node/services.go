@@ -239,7 +239,7 @@ func (n *node) openBlobs() (blob.Claimable, error) {
 func (n *node) beLog() error {
 	logserver.UseFewThreads()
 	n.spareCollections()
-	n.preferHugePages()
+	n.preferHugePages(smallHeapBytes)
 	n.tasks = append(n.tasks, elastic.Run)
 	takeShortTimeSlices()
 	listener, err := n.listenRPC()
