@@ -57,7 +57,10 @@ func (r *replica) scheduleErasureOfAll() {
 }
 
 func (n *Node) rewriteWithin(within time.Duration) {
-	by := max(n.now, 1) + min(Ticks(within/TickInterval), n.cfg.Tuning.EraseWithin)
+	// A rewrite encodes every log. However hurried, a node with thousands must not always be at one.
+	const restPerLog = 2 * time.Millisecond
+	rest := Ticks(time.Duration(len(n.replicas)) * restPerLog / TickInterval)
+	by := max(n.now, 1) + min(Ticks(within/TickInterval), max(n.cfg.Tuning.EraseWithin, rest))
 	if n.space.eraseBy == 0 || by < n.space.eraseBy {
 		n.space.eraseBy = by
 	}
