@@ -29,6 +29,8 @@ type call struct {
 	done    chan struct{}
 	deliver func(log.Page, error)
 	inBurst bool
+	// earlier is the call before it in Client.starting.
+	earlier *call
 
 	at        *node
 	tries     int
@@ -75,13 +77,36 @@ func (k *call) page() (log.Page, error) {
 	return log.Page{After: k.Position, Through: k.reply.Position, Entries: entries}, nil
 }
 
+// start has a call dispatched. The first of those that come together waits for the lock, and dispatches them all.
+// Thousands of callers would otherwise queue there, each for a turn on a processor, and every reply behind them.
 func (c *Client) start(k *call) {
+	for {
+		earlier := c.starting.Load()
+		k.earlier = earlier
+		if !c.starting.CompareAndSwap(earlier, k) {
+			continue
+		}
+		if earlier == nil {
+			c.dispatchStarting()
+		}
+		return
+	}
+}
+
+func (c *Client) dispatchStarting() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if k.Op == protocol.OpCommitted { // its caller will want the records, and one frame can ask for both
-		c.rouse(k.Shard)
+	calls := make([]*call, 0, 16)
+	for k := c.starting.Swap(nil); k != nil; k = k.earlier {
+		calls = append(calls, k)
 	}
-	c.dispatch(k)
+	for _, k := range slices.Backward(calls) {
+		k.earlier = nil
+		if k.Op == protocol.OpCommitted { // its caller will want the records, and one frame can ask for both
+			c.rouse(k.Shard)
+		}
+		c.dispatch(k)
+	}
 }
 
 // abandon stops trying, and returns why the last try failed.

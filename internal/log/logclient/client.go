@@ -51,6 +51,8 @@ type Client struct {
 	// timeFailures counts the calls of Time that have failed in a row.
 	timeFailures  atomic.Uint32
 	usesWitnesses atomic.Bool
+	// starting is the latest of the calls that wait to be dispatched.
+	starting atomic.Pointer[call]
 
 	ctx        context.Context // ends on Close
 	close      func()
