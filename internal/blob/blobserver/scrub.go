@@ -29,9 +29,12 @@ const pausesPerUncachedPass = 30
 // than a pass takes still gets through. If it is lost or damaged, a pass begins elsewhere.
 const cursorFile = "SCRUB"
 
-// scrubRate paces a pass, at least by so many bytes a second. A small copy costs as much as one of leastCostBytes.
+// leastScrubBytes take about as long to check as a tiny copy does.
+const leastScrubBytes = 32 << 10
+
+// scrubRate paces a pass, at least by so many bytes a second. A small copy costs as much as one of leastScrubBytes.
 func scrubRate(least int, held volume.Stats) byteRate {
-	cost := held.Bytes + int64(held.Copies)*leastCostBytes
+	cost := held.Bytes + int64(held.Copies)*leastScrubBytes
 	// The burst covers the time that reading a large copy takes, which would otherwise be lost to the pass.
 	return newByteRate(max(least, int(cost/int64(longestPass/time.Second))), time.Second)
 }
@@ -103,7 +106,7 @@ func (s *Server) scrub(ctx context.Context, checked chan<- struct{}) {
 		for _, e := range page {
 			if time.Now().After(checkUntil) {
 				endCheck()
-				limit.wait(ctx, e.Size)
+				limit.wait(ctx, max(e.Size, leastScrubBytes))
 			}
 			if ctx.Err() != nil {
 				return
