@@ -142,7 +142,8 @@ func (k *takeover) begin(d *load) {
 
 func TestTakeoverAgainstTrimming(t *testing.T) {
 	t.Parallel()
-	newTakeover(t).raceTrimming()
+	k := newTakeover(t)
+	k.raceTrimming(k.newLoad())
 }
 
 // A reader that is far behind skips to a new checkpoint. Here none can be stored, and the log is trimmed all the same.
@@ -152,7 +153,7 @@ func TestTakeoverReplaysEveryRecordAgainstTrimming(t *testing.T) {
 	}
 	k := newTakeover(t)
 	k.store.full.Store(true)
-	if replayed := k.raceTrimming(); replayed < float64(k.records) {
+	if replayed := k.raceTrimming(k.newLoad()); replayed < float64(k.records) {
 		t.Errorf("the node replayed %.0f of %d records", replayed, k.records)
 	}
 }
@@ -179,19 +180,17 @@ func TestNoQueryFailsDuringATakeover(t *testing.T) {
 	if !k.ok(err) {
 		return
 	}
-	meanwhile := k.newLoad()
-	meanwhile.every(1, 2*time.Second, func() { k.ask(k.client) })
+	d := k.newLoad()
+	d.every(1, 2*time.Second, func() { k.ask(k.client) })
 	k.fill()
-	meanwhile.stop()
 	k.store.full.Store(true)
-	if replayed := k.raceTrimming(); replayed < float64(k.records) {
+	if replayed := k.raceTrimming(d); replayed < float64(k.records) {
 		t.Errorf("the node replayed %.0f of %d records", replayed, k.records)
 	}
 }
 
-func (k *takeover) raceTrimming() (replayed float64) {
-	t, d := k.T, k.newLoad()
-	trimmed := k.Metric("shardlog_log_trimmed_records_total")
+func (k *takeover) raceTrimming(d *load) (replayed float64) {
+	t, trimmed := k.T, k.Metric("shardlog_log_trimmed_records_total")
 	k.begin(d)
 	k.store.refuse.Store(false)
 	d.every(4, 20*time.Millisecond, func() { k.send(10, time.Now) })
