@@ -229,13 +229,17 @@ func (c *Client) accepts(ctx context.Context, id shard.DatasetID, s logtypes.Sha
 // hasMoved reports whether a block's record would be void, since one of its keys has left the shard while its batch waited
 // for its turn. It asks the shard only if the known route gives reason to. That is a read, and saves a put and an append.
 func (c *Client) hasMoved(ctx context.Context, id shard.DatasetID, k *knowledge, to logtypes.Shard, b *Block) (bool, error) {
-	route := k.route.Load()
-	doubted := slices.IndexFunc(b.Batches, func(b shard.Batch) bool { return route == nil || c.Layout.Owner(id, b.Key, route.To) != to })
+	doubted := c.firstElsewhere(id, k.route.Load(), to, b)
 	if doubted < 0 || b.replaces != nil {
 		return false, nil
 	}
 	accepts, err := c.accepts(ctx, id, to, b.Batches[doubted].Key)
 	return !accepts, err
+}
+
+// firstElsewhere returns the index of a block's first batch that a route, which may be nil, does not give to a shard, or -1.
+func (c *Client) firstElsewhere(id shard.DatasetID, route *seenRoute, to logtypes.Shard, b *Block) int {
+	return slices.IndexFunc(b.Batches, func(b shard.Batch) bool { return route == nil || c.Layout.Owner(id, b.Key, route.To) != to })
 }
 
 // help moves one giver's keys. The rest is left to whoever began the change, or else to a

@@ -169,7 +169,10 @@ func (c *Client) Save(ctx context.Context, id shard.DatasetID, to logtypes.Shard
 				return Saved{}, err
 			}
 		case shard.WrongShard:
-			k.route.Store(nil)
+			// A route that has the key elsewhere already is kept, or each batch would ask the home for it again.
+			if route := k.route.Load(); route != nil && c.firstElsewhere(id, route, to, &b) < 0 {
+				k.route.Store(nil)
+			}
 			return Saved{}, nil
 		case shard.Stale:
 			if record.Screened != nil {
