@@ -196,3 +196,25 @@ func TestAHandoverTakesTwoRoundTripsAfterItsFence(t *testing.T) {
 		}
 	})
 }
+
+func TestABlockThatAChangeOvertookLeavesTheNewRouteKnown(t *testing.T) {
+	c, logs := newClient(2)
+	send(t.Context(), c, "first")
+	moving := func(name string) shard.Key { return shard.WithPartition(shard.KeyOf(name), 1) }
+	save := func(key shard.Key) writer.Saved {
+		block := writer.Block{Bytes: []byte("x"), Upload: shard.Upload{Rows: 1}, Batches: []shard.Batch{{Key: key}}}
+		return must(c.Save(t.Context(), id, must(c.Route(t.Context(), id, key)), block))
+	}
+	var changed atomic.Bool
+	logs.SetHook(func(_ context.Context, call logtest.Call) error {
+		if call.Method == "Append" && changed.CompareAndSwap(false, true) {
+			must(c.Configure(t.Context(), id, Change{Partitions: new(shard.Width(2))}))
+			save(moving("learns of the change"))
+			must(c.Route(t.Context(), id, moving("asks for the route")))
+		}
+		return nil
+	})
+	if saved := save(moving("overtaken")); saved.Position != 0 || c.KnownWidth(id) != 2 {
+		t.Errorf("the block is at %d, and the known width is %d", saved.Position, c.KnownWidth(id))
+	}
+}

@@ -89,7 +89,9 @@ func (c *Client) delete(ctx context.Context, id shard.DatasetID, d Deletion, bou
 	} else if first, known, err := c.recall(ctx, &record); known || err != nil {
 		return c.finishRepeat(ctx, d, record, first, err)
 	}
-	refund, refused := c.admitDelete(ctx, d, &record)
+	pass := c.NewPass(id)
+	defer pass.End()
+	refund, refused := c.admitDelete(ctx, d, &record, pass)
 	if refused == nil {
 		home, err := c.AppendCall(ctx, c.Layout.Home(id), &record)
 		if err == nil && (home.Outcome != shard.Applied || home.First != 0 && !home.Resent) {
@@ -188,7 +190,7 @@ func (c *Client) voidCopies(ctx context.Context, id shard.DatasetID, call shard.
 }
 
 // admitDelete completes the record of a new delete, or says why it must not be written.
-func (c *Client) admitDelete(ctx context.Context, d Deletion, record *shard.Delete) (refund func(), err error) {
+func (c *Client) admitDelete(ctx context.Context, d Deletion, record *shard.Delete, pass *writer.Pass) (refund func(), err error) {
 	guard, err := c.CheckEpoch(ctx, record.Dataset, d.ChargeRefusal)
 	if err == nil && !record.Repeat {
 		err = c.checkKeyAge(ctx, record.Dataset, d.Key, d.KeyTime, guard)
@@ -199,7 +201,7 @@ func (c *Client) admitDelete(ctx context.Context, d Deletion, record *shard.Dele
 	if err != nil {
 		return nil, err
 	}
-	if err := c.CheckCopying(ctx, record.Dataset); err != nil {
+	if err := pass.Check(ctx); err != nil {
 		return nil, err
 	}
 	checked, err := c.Check(ctx, record.Dataset, d)
@@ -223,7 +225,7 @@ func (c *Client) admitDelete(ctx context.Context, d Deletion, record *shard.Dele
 	adding, asked := record.Predicate(0, 0), c.LogTime()
 	loads, silent, err := c.checkBacklog(ctx, record.Dataset, checked.shards, &adding, d.Limits)
 	if err == nil {
-		err = c.AwaitCopying(ctx, record.Dataset)
+		err = pass.Await(ctx)
 	}
 	if err != nil {
 		refund()

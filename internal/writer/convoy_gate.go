@@ -16,7 +16,7 @@ import (
 const (
 	// longestLap is the most that a delete may expect its copies to take, whatever its timeout.
 	longestLap = 20 * time.Second
-	// A delete waits for gateWait at most. Those that have waited go on gatePoll apart, so that the estimate keeps up with them.
+	// A delete waits for gateWait at most.
 	gateWait, gatePoll = 5 * time.Second, 100 * time.Millisecond
 )
 
@@ -24,9 +24,9 @@ var errTooManyCopies = apierr.New(apierr.OverLimit,
 	"the dataset's deletes are coming faster than its shards can take them: send this one again shortly, or join conditions with OR").After(2 * time.Second)
 
 type gate struct {
+	// passed counts the deletes that have gone through, and have not ended. Some may have yet to join the convoy.
+	passed     int
 	isRefusing bool
-	// openedAt is when a delete last went on after a wait.
-	openedAt time.Time
 }
 
 // speed is the calls that a convoy has had answered while it was held up, and the time that took. Both fade within seconds.
@@ -37,9 +37,10 @@ func (s *speed) note(answers int, took time.Duration) {
 	s.answers, s.seconds = kept*s.answers+float64(answers), kept*s.seconds+took.Seconds()
 }
 
-// fits reports whether a further rider's lap would take under three quarters of its time, at the speed so far.
-func (v *convoy) fits(ctx context.Context) bool {
+// fits reports whether a further delete's copies would take under three quarters of its time, at the speed so far.
+func (all *convoys) fits(ctx context.Context) bool {
 	const leastEvidence = 0.25 // seconds
+	v := &all.on[copying]
 	if !v.isHeldUp || v.speed.seconds < leastEvidence {
 		return true
 	}
@@ -47,25 +48,37 @@ func (v *convoy) fits(ctx context.Context) bool {
 	if deadline, ok := ctx.Deadline(); ok {
 		patience = min(patience, time.Until(deadline)*3/4)
 	}
-	// The next stop has waited longest, and so has every rider.
-	calls := (v.ahead[0].calls + stopShards) * len(v.ahead)
+	// The next stop has waited longest, and so has every rider, repeats included. The one just left may be missing from ahead.
+	riders := max(all.gate.passed, v.ahead[0].calls/stopShards) + 1
+	calls := riders * stopShards * (len(v.ahead) + 1)
 	return float64(calls)*v.speed.seconds <= patience.Seconds()*v.speed.answers
 }
 
-// CheckCopying comes before a new delete's checks, and refuses it if earlier ones have waited in vain.
-func (c *Client) CheckCopying(ctx context.Context, id shard.DatasetID) error {
-	c.traffic.Lock()
-	defer c.traffic.Unlock()
-	if all := c.traffic.of[id]; all != nil && all.gate.isRefusing && !all.on[copying].fits(ctx) {
+// A Pass is one new delete's way through its dataset's gate.
+type Pass struct {
+	traffic *traffic
+	dataset shard.DatasetID
+	// through is set once the gate counts it.
+	through *gate
+}
+
+// NewPass returns one that must be ended once the delete has.
+func (c *Client) NewPass(id shard.DatasetID) *Pass { return &Pass{traffic: &c.traffic, dataset: id} }
+
+// Check comes before the delete's checks, and refuses it if earlier ones have waited in vain.
+func (p *Pass) Check(ctx context.Context) error {
+	p.traffic.Lock()
+	defer p.traffic.Unlock()
+	if all := p.traffic.of[p.dataset]; all != nil && all.gate.isRefusing && !all.fits(ctx) {
 		return errTooManyCopies
 	}
 	return nil
 }
 
-// AwaitCopying comes after those checks. It returns once the delete's copies can be made in time, or refuses it.
-func (c *Client) AwaitCopying(ctx context.Context, id shard.DatasetID) error {
+// Await comes after those checks. It returns once the delete's copies can be made in time, or refuses it.
+func (p *Pass) Await(ctx context.Context) error {
 	for waited := time.Duration(0); ; waited += gatePoll {
-		if passed, err := c.traffic.tryGate(ctx, id, waited); passed || err != nil {
+		if passed, err := p.try(ctx, waited); passed || err != nil {
 			return err
 		}
 		if !beat.Sleep(ctx, gatePoll) {
@@ -74,26 +87,31 @@ func (c *Client) AwaitCopying(ctx context.Context, id shard.DatasetID) error {
 	}
 }
 
-func (t *traffic) tryGate(ctx context.Context, id shard.DatasetID, waited time.Duration) (passed bool, _ error) {
-	t.Lock()
-	defer t.Unlock()
-	all := t.of[id]
+func (p *Pass) try(ctx context.Context, waited time.Duration) (passed bool, _ error) {
+	p.traffic.Lock()
+	defer p.traffic.Unlock()
+	all := p.traffic.of[p.dataset]
 	if all == nil {
 		return true, nil
 	}
-	g, fits := &all.gate, all.on[copying].fits(ctx)
+	g := &all.gate
+	if all.fits(ctx) {
+		g.passed, g.isRefusing, p.through = g.passed+1, g.isRefusing && waited > 0, g
+		return true, nil
+	}
 	deadline, hasDeadline := ctx.Deadline()
-	isOver := waited >= gateWait || hasDeadline && time.Until(deadline) < waited+2*gatePoll // it leaves time to record a refusal
-	switch {
-	case fits && waited == 0:
-		g.isRefusing = false
-		return true, nil
-	case fits && time.Since(g.openedAt) >= gatePoll:
-		g.openedAt = time.Now()
-		return true, nil
-	case isOver || g.isRefusing && !fits:
+	if g.isRefusing || waited >= gateWait || hasDeadline && time.Until(deadline) < waited+2*gatePoll { // that leaves time to record a refusal
 		g.isRefusing = true
 		return false, errTooManyCopies
 	}
 	return false, nil
+}
+
+// End takes the delete out of the gate's count.
+func (p *Pass) End() {
+	p.traffic.Lock()
+	defer p.traffic.Unlock()
+	if p.through != nil {
+		p.through.passed--
+	}
 }
