@@ -3,17 +3,14 @@ package alert
 import (
 	"context"
 	"errors"
-	"maps"
-	"math"
 	"slices"
 
 	"github.com/lanternwatch/shardlog/internal/alert/notify"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/control"
-	"github.com/lanternwatch/shardlog/internal/query"
 	"github.com/lanternwatch/shardlog/internal/rules"
 	"github.com/lanternwatch/shardlog/internal/shard"
-	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/sql/inspect"
 )
 
 // A gap's answer may be one that no moment had. It lacks the rows that were removed since its now(), and those that
@@ -39,7 +36,7 @@ func (g gapChanges) check(answer *wholeAnswer, record *rules.Evaluation) error {
 	if len(passing)+len(record.Gone) == 0 {
 		return nil
 	}
-	isPresent, _, err := g.ask(g.read)
+	isPresent, err := g.ask(g.read)
 	if err != nil {
 		return err
 	}
@@ -54,35 +51,31 @@ func (g gapChanges) check(answer *wholeAnswer, record *rules.Evaluation) error {
 		return nil
 	}
 	if !g.schedule.isPromQL() {
-		// With all later events, a window has those that were dated ahead, and whatever took the place of removed rows.
-		holds, hasLater, err := g.ask(g.gap.now)
+		// With all later events, a window has those that were dated ahead.
+		holds, err := g.ask(g.gap.now)
 		switch {
 		case err != nil:
 			return err
 		case slices.ContainsFunc(passing, func(a rules.Alert) bool { return !holds(a.Labels) }):
 			return errGapInDoubt
-		case hasLater:
-			return nil
+		case inspect.IsMonotonic(g.schedule.sql):
+			return nil // No removed row can have kept it quiet.
 		}
 	}
 	return g.checkNoRemovals(answer.reach.onTime)
 }
 
-// ask runs the rule's query as it is written. It returns a test for the labels of that answer's alerts, and whether its windows have no end.
-func (g gapChanges) ask(now logtypes.Time) (has func(labels string) bool, isOpen bool, err error) {
+// ask runs the rule's query as it is written. It returns a test for the labels of that answer's alerts.
+func (g gapChanges) ask(now logtypes.Time) (has func(labels string) bool, err error) {
 	at := g.gap
 	at.now, at.isPast = now, false
 	answer, err := g.runner.directory.evaluator.query(g.runner.ctx, g.tenant, g.schedule, at, g.schedule.queryTimeout())
 	if err != nil {
-		return nil, false, err
+		return nil, err
 	}
 	defer answer.Release()
-	hasEnd := func(w query.Window) bool {
-		return slices.ContainsFunc(w.Ranges, func(times sql.Range) bool { return times.Max != math.MaxInt64 })
-	}
 	found := g.schedule.labelsIn(answer)
-	has = func(labels string) bool { return found[notify.PlainLabels(labels)] }
-	return has, !slices.ContainsFunc(slices.Collect(maps.Values(answer.Windows)), hasEnd), nil
+	return func(labels string) bool { return found[notify.PlainLabels(labels)] }, nil
 }
 
 // checkNoRemovals returns errGapInDoubt if one of the rule's datasets has had a delete, a drop or a replacement after some positions.

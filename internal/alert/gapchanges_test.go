@@ -11,12 +11,15 @@ import (
 
 const gapsEvery = 20 * time.Second
 
+// clausesFor has the end of a rule's query, by whether the rule is about absence.
+var clausesFor = map[bool]string{true: " HAVING count(*) = 0"}
+
 // forEachGap sets a rule's events up, and then delays an evaluation, at several points of the rule's period.
-func forEachGap(t *testing.T, want string, setUp func(*simCluster, *simEvents)) {
+func forEachGap(t *testing.T, clauses, want string, setUp func(*simCluster, *simEvents)) {
 	t.Helper()
 	for start := gapsEvery; start < gapsEvery+gapsEvery/2; start += 3 * time.Second {
 		withCluster(t, 1, 1, func(c *simCluster) {
-			events, _ := c.addWindowedRule(gapsEvery, gapsEvery)
+			events, _ := c.addWindowedRuleWith(clauses, gapsEvery, gapsEvery)
 			setUp(c, events)
 			time.Sleep(start)
 			events.failFor(13 * time.Second)
@@ -52,7 +55,7 @@ func (c *simCluster) makeDataset() (recordDelete func()) {
 func TestAGapsEvaluationDoesNotMissRowsThatWereDeletedSince(t *testing.T) {
 	for isAbsence, want := range map[bool]string{false: "firing a", true: "unknown, known"} {
 		for _, endsAtNow := range []bool{false, true} {
-			forEachGap(t, want, func(c *simCluster, events *simEvents) {
+			forEachGap(t, clausesFor[isAbsence], want, func(c *simCluster, events *simEvents) {
 				recordDelete := c.makeDataset()
 				c.running.Go(func() {
 					for running := true; running; running = beat.Sleep(c.t.Context(), 700*time.Millisecond) {
@@ -71,7 +74,7 @@ func TestAGapsEvaluationDoesNotMissRowsThatWereDeletedSince(t *testing.T) {
 // LST4.
 func TestAGapsEvaluationDoesNotMissAnEventThatIsDatedAhead(t *testing.T) {
 	for isAbsence, want := range map[bool]string{false: "firing a", true: "unknown, known"} {
-		forEachGap(t, want, func(_ *simCluster, events *simEvents) {
+		forEachGap(t, clausesFor[isAbsence], want, func(_ *simCluster, events *simEvents) {
 			events.save("a", -time.Hour)
 			events.mu.Lock()
 			defer events.mu.Unlock()
@@ -80,7 +83,30 @@ func TestAGapsEvaluationDoesNotMissAnEventThatIsDatedAhead(t *testing.T) {
 	}
 }
 
-// A delete casts no doubt on what a gap has, unless the window has an end and the delete followed the last answer.
+// GAP1. A host's row is in the answer only because the rows that outweighed it were deleted, after they had left every window.
+func TestAGapsEvaluationFiresNothingThatRemovedRowsKeptQuiet(t *testing.T) {
+	for _, isDeleted := range []bool{false, true} {
+		withCluster(t, 1, 1, func(c *simCluster) {
+			events, _ := c.addWindowedRuleWith(" GROUP BY host HAVING bool_and(failed)", gapsEvery, gapsEvery)
+			recordDelete := c.makeDataset()
+			recordDelete()
+			time.Sleep(gapsEvery)
+			events.isFailing.Store(true)
+			events.save("a", gapsEvery/2)
+			time.Sleep(gapsEvery)
+			want := "firing a, resolved a"
+			if isDeleted {
+				recordDelete()
+				want = "unknown, known"
+			}
+			events.isFailing.Store(false)
+			time.Sleep(2 * gapsEvery)
+			c.audience.wantHooked(c.t, want)
+		})
+	}
+}
+
+// A delete casts no doubt on what a gap has, if more rows could not have kept the rule quiet.
 func TestAGapsEventsFireBesideDeletes(t *testing.T) {
 	const seconds = 70
 	for _, endsAtNow := range []bool{false, true} {
@@ -92,7 +118,7 @@ func TestAGapsEventsFireBesideDeletes(t *testing.T) {
 			recordDelete := c.makeDataset()
 			recordDelete()
 			c.running.Go(func() {
-				for !endsAtNow && beat.Sleep(c.t.Context(), time.Second) {
+				for beat.Sleep(c.t.Context(), time.Second) {
 					recordDelete()
 				}
 			})
@@ -108,7 +134,7 @@ func TestAGapsEventsFireBesideDeletes(t *testing.T) {
 
 // The window with later events only checks a gap's answer. A count over it must begin no alert.
 func TestNoAlertBeginsFromMoreThanAWindow(t *testing.T) {
-	forEachGap(t, "", func(c *simCluster, events *simEvents) {
+	forEachGap(t, "", "", func(c *simCluster, events *simEvents) {
 		events.mu.Lock()
 		defer events.mu.Unlock()
 		events.above = int(gapsEvery/time.Second) + 1

@@ -83,9 +83,14 @@ func (e *simEvents) answer(request query.Request) *query.Answer {
 
 // addWindowedRule is like addRule, for a rule that is answered from events.
 func (c *simCluster) addWindowedRule(window, every time.Duration) (events *simEvents, ranked []*simNode) {
+	return c.addWindowedRuleWith("", window, every)
+}
+
+// addWindowedRuleWith adds clauses to the rule's query. They do not change its simulated answer.
+func (c *simCluster) addWindowedRuleWith(clauses string, window, every time.Duration) (events *simEvents, ranked []*simNode) {
 	events = &simEvents{window: window}
 	c.events.Store(events)
-	_, ranked = c.addRuleAs(fmt.Sprintf(`{"sql": "SELECT host FROM d WHERE time > now() - '%v'", "every": "%v", "for": "0s"}`, window, every))
+	_, ranked = c.addRuleAs(fmt.Sprintf(`{"sql": "SELECT host FROM d WHERE time > now() - '%v'%s", "every": "%v", "for": "0s"}`, window, clauses, every))
 	return events, ranked
 }
 

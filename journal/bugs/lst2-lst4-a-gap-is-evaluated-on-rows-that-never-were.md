@@ -24,6 +24,8 @@
 | Fire one | The present's answer has it too, or the gap's window has it with all later events. Those include the events that were dated ahead, and the rows that took the place of removed ones |
 | Fire one that the present lacks, from a window with an end of its own | That holds, and the dataset's home has had no removal since the last answer that was on time. Such a window can't show later events, and PromQL has no other kind |
 
+[GAP1](gap1-a-removed-row-had-kept-a-rule-quiet.md) has since replaced the test for a window's end.
+
 An end that may not be is left to the next answer. For an alert that may not fire, the rule says `unknown`.
 
 | Option | Why not |
