@@ -264,3 +264,15 @@ func TestAReaderThatKeepsNothingTakesNothingAway(t *testing.T) {
 		}
 	}
 }
+
+func TestAReaderMayKeepOnlyTheStoredBytes(t *testing.T) {
+	f := newFixture(t, 1<<30, 1, largeRows)
+	f.reuse, f.scratch = Undecoded, new(block.Scratch)
+	for _, idle := range []tick{0, 0, bytesLife - 1} {
+		f.age(idle)
+		err := f.read(t.Context(), f.refs[0])
+		if s := f.Stats(); err != nil || s.Fetches != 2 || s.MemoryBytes > s.FetchedBytes*11/10 {
+			t.Errorf("%+v, for a header and one column: %v", s, err)
+		}
+	}
+}

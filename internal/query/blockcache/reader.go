@@ -79,9 +79,13 @@ const (
 	Perhaps Reuse = iota
 	// Briefly keeps the decoded columns from the first, for others that are reading the same rows just now.
 	Briefly
+	// Undecoded keeps their bytes alone.
+	Undecoded
 	// Never keeps nothing.
 	Never
 )
+
+func (r Reuse) keepsNoColumns() bool { return r == Undecoded || r == Never }
 
 // Reader is one goroutine's hold on a block. What it has fetched stays at hand
 // even if the cache evicts it, so a scan makes progress however small the cache.
@@ -199,7 +203,7 @@ func (r *Reader) Within(least, greatest int64) Reader {
 	narrowed, header := *r, r.head.header
 	switch rows := header.Between(least, greatest); {
 	case r.rows.Covers(rows):
-	case r.Reuse == Never && rows.Len() < header.Rows: // It has no page runs to share.
+	case r.Reuse.keepsNoColumns() && rows.Len() < header.Rows: // It has no decoded page runs to share.
 		narrowed.rows = rows
 	case rows.Len() <= header.Rows/2:
 		narrowed.rows = r.head.share(rows)
@@ -432,7 +436,7 @@ func (r *Reader) decode(ctx context.Context, p block.PageRun) (*block.Column, er
 		}
 		data, ring = r.head.whole[p.Offset:][:p.Length], hot
 	}
-	if r.Reuse == Never || r.Reuse == Perhaps && r.Scratch != nil && !r.readAgain(p.Column) {
+	if r.Reuse.keepsNoColumns() || r.Reuse == Perhaps && r.Scratch != nil && !r.readAgain(p.Column) {
 		if r.partScratch != nil && p.Rows.Len() > 0 && p.Rows.Len() < r.head.header.Rows {
 			return r.decodeBytes(p, data, r.partScratch)
 		}

@@ -22,7 +22,7 @@ type Sink struct {
 	cover *Cover
 }
 
-// PourParts reads each block once for all of the sinks that no summary spares it, and leaves nothing of it in the cache. The caller holds no processor.
+// PourParts reads each block once for all of the sinks that no summary spares it, and leaves nothing decoded in the cache. The caller holds no processor.
 func (s *Scanner) PourParts(ctx context.Context, job *Job, parts []Part, fields []string, sinks []*Sink) error {
 	for _, into := range sinks {
 		if err := s.pourTables(ctx, *job, parts, into); err != nil {
@@ -32,12 +32,12 @@ func (s *Scanner) PourParts(ctx context.Context, job *Job, parts []Part, fields 
 	parts = slices.DeleteFunc(slices.Clone(parts), func(p Part) bool {
 		return !slices.ContainsFunc(sinks, func(into *Sink) bool { return len(into.cover.leftOf(p)) > 0 })
 	})
-	once := *job
-	once.ReadOnce = true
+	poured := *job
+	poured.poured = true
 	slices.Sort(fields)
 	all := s.newPouring(sinks, job.Memory)
 	defer all.release()
-	err := s.Each(ctx, &once, parts, slices.Compact(fields), func(ctx context.Context, i int, b engine.Block) (err error) {
+	err := s.Each(ctx, &poured, parts, slices.Compact(fields), func(ctx context.Context, i int, b engine.Block) (err error) {
 		var whole []*Sink
 		for _, into := range sinks {
 			left := into.cover.leftOf(parts[i])

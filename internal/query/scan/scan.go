@@ -110,6 +110,8 @@ type Job struct {
 	// OnlyContested passes over all samples but those that outrank another value.
 	OnlyContested bool
 
+	// poured is set for PourParts. Other builds will want the same bytes, but seldom just now.
+	poured bool
 	// repeats has the samples that are passed over.
 	repeats RowSets
 }

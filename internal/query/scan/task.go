@@ -82,6 +82,8 @@ func (r *run) reuse() blockcache.Reuse {
 	switch {
 	case r.ReadOnce:
 		return blockcache.Never
+	case r.poured:
+		return blockcache.Undecoded
 	case r.inPassing:
 		return blockcache.Briefly
 	}
