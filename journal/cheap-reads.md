@@ -41,6 +41,18 @@ The costs "before" are from the merged profiles of 64 hosts at 40M events/s. Tha
 The pair in the last column ran side by side, at 200,000 events/s on two cores each, for 50 s after 140. Query nodes took **2.10 µs before and 1.78 after.** Unchanged roles differed by 3 to 23% in the same direction, so the true gain is likely smaller.
 The warm-up took 93 CPU-seconds in both. Neither gave a wrong answer. The old build missed the limits on alerts and panels, and the new one none.
 
+## Sweeps
+
+Once first alerts scanned and views were built later, sweeps were half of a cold start's bytes. They kept nothing, so each dashboard fetched its blocks again. They now keep the stored columns and their notes, but nothing decoded.
+These are the first 45 s of one run each, at 300,000 events/s on three cores with `--dense 5m`.
+
+| | Bytes an event | Repeated | Calls a second | Query nodes' CPU-seconds | Of those, sweeps' |
+| --- | --: | --: | --: | --: | --: |
+| Before | 262 | 138 | 1,554 | 73 | 21 |
+| After | 159 | 35 | 886 | 66 | 15 |
+
+What is still repeated is mostly scans that want different pages of one column. Fetching it whole once its pieces have cost as much would bound that, but would slow some selective queries of old blocks. It was not tried.
+
 ## Huge pages, a third time
 
 A query node's heap now lies in huge pages, up to three quarters of its budget. Nearly all of its work waits for memory, and in a virtual machine each miss of the TLB walks two sets of tables.
@@ -74,5 +86,5 @@ The profile is flat. This is the one at full size, before these changes, in ns a
 ## Wrong guesses
 
 - That blocks are fetched fresh and then again once merged.
-- That planning is repeated. Only a standby's second sight of a statement is, at 8 ns an event.
+- That planning is repeated. A statement is planned at its first two sights on each node, and no more. That was 8 ns an event at full size, and about 60 in the second minute of a small run.
 - [The cache's first rule](cache-by-need.md) priced a fetched byte at 2 to 6 ns. Between virtual machines it is over 10, and the network fills long before the memory.
