@@ -354,7 +354,7 @@ func (b plantedBug) overlay(t *testing.T) string {
 
 func (b plantedBug) build(t *testing.T) string {
 	binary := filepath.Join(t.TempDir(), "shardlog")
-	if out, err := exec.Command("go", "build", "-overlay", b.overlay(t), "-o", binary, "../../cmd/shardlog").CombinedOutput(); err != nil {
+	if out, err := exec.Command("go", "build", "-pgo=off", "-overlay", b.overlay(t), "-o", binary, "../../cmd/shardlog").CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, out)
 	}
 	return binary

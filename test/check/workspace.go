@@ -58,7 +58,7 @@ func (w *workspace) judgeRun(load loadFlags, keyWindow time.Duration, exercise f
 	}
 	if w.Binary == "" {
 		w.Binary = filepath.Join(w.Dir, "shardlog")
-		if out, err := exec.Command("go", "build", "-o", w.Binary, "github.com/lanternwatch/shardlog/cmd/shardlog").CombinedOutput(); err != nil {
+		if out, err := exec.Command("go", "build", "-pgo=off", "-o", w.Binary, "github.com/lanternwatch/shardlog/cmd/shardlog").CombinedOutput(); err != nil {
 			return fmt.Errorf("build shardlog: %w\n%s", err, out)
 		}
 	}

@@ -71,8 +71,11 @@ const (
 )
 
 func (p program) build(s setting) step {
-	if p == shardlog || p == shardlogRace {
-		return command("go", "build", fmt.Sprint("-race=", p == shardlogRace), "-o", p.path(s), "./cmd/shardlog")
+	if p == shardlog {
+		return command("go", "build", "-o", p.path(s), "./cmd/shardlog")
+	}
+	if p == shardlogRace { // Without the profile, it shares its compiled packages with the tests.
+		return command("go", "build", "-race", "-pgo=off", "-o", p.path(s), "./cmd/shardlog")
 	}
 	if p == contractRace {
 		return command("go", "test", "-race", "-c", "-o", p.path(s), "./test/contract")

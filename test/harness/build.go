@@ -77,7 +77,7 @@ func build() (string, error) {
 		return "", err
 	}
 	path := filepath.Join(binDir, "shardlog")
-	args := []string{"build", "-C", root, "-buildvcs=false", "-o", path}
+	args := []string{"build", "-C", root, "-pgo=off", "-buildvcs=false", "-o", path}
 	if Race() {
 		args = append(args, "-race")
 	}
@@ -115,7 +115,7 @@ func Race() bool {
 func Link(path, release string, latest int) error {
 	const internal = "github.com/lanternwatch/shardlog/internal"
 	flags := fmt.Sprintf("-s -X %[1]s/base/version.release=%[2]s -X %[1]s/base/version.latest=%[3]d -X %[1]s/query/leaf.accent=%[2]s", internal, release, latest)
-	out, err := exec.Command("go", "build", "-buildvcs=false", fmt.Sprint("-race=", Race()), "-ldflags", flags, "-o", path, command).CombinedOutput()
+	out, err := exec.Command("go", "build", "-pgo=off", "-buildvcs=false", fmt.Sprint("-race=", Race()), "-ldflags", flags, "-o", path, command).CombinedOutput()
 	if err != nil {
 		return fmt.Errorf("link shardlog: %w\n%s", err, out)
 	}
