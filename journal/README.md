@@ -145,6 +145,8 @@ These are one story, oldest first.
 | [Answering from summaries](summaries.md) | Keep a table for each set of fields that is in use, and read it with the engine. | Stands. |
 | [Table views](table-views.md) | Query nodes keep a busy dataset's tables as views, so a new panel scans no recent rows. | [Removed](table-views.md#removed). |
 | [What summaries cost compactors](compactors-with-summaries.md) | Sets share a pass, a table's own keys are numbered as one, and old history for wishes is paced. | Stands. |
+| [Summaries on demand](summaries-on-demand.md) | Summarize a busy dataset only while its new queries repay that, and give each stream its own time to merge. | Stands. |
+| [A week in thin shards](summaries-of-thin-shards.md) | A chart's table has cells of an hour in its days, and no table is dearer to read than a scan. | Stands. |
 | [What a delete costs beside summaries](deletes-beside-summaries.md) | Regroup from the first delete, and fetch a delete's rows once. | Stands. |
 | [Regrouping](regrouping.md) | Part closed hours by a hash of the field that deletes name, where that will pay. | Stands. |
 | [Proving erasure](proving-erasure.md) | A delete is listed until every blob node has erased it. Only names that may be data are forgotten. | Stands. |
