@@ -212,6 +212,7 @@ These are one story, oldest first.
 | [The burst](burst.md) | Quiet shards queue for their checkpoints, and a batch waits only for its own handover. | Stands. |
 | [Large fleets](large-fleets.md) | Let subscriptions rest, and put timers in step. | Stands. |
 | [Reads with witnesses](reads-with-witnesses.md) | The client asks the sequencer and a follower at once, so a read takes one round trip. | Stands. |
+| [Reads over thousands of shards](wide-reads.md) | Poll all of a request's logs at once, and let equal queries share a run on a busy node. | Stands. The burst's deletes and other tenants' p99 are missed. |
 | [Relieving a full host](relieving-a-full-host.md) | Its ingest node stops gathering batches, and its queries stay. | Stands. |
 | [Real machines](real-machines.md) | What runs on many machines showed, up to 40M events/s. | Findings. [Scaling](runs/scaling.md) has the runs. |
 | [The list of open bugs](open-bugs.md) | The README lists them, and copies of their scripts show them. Some limits may be bugs. | Stands. |

@@ -53,3 +53,21 @@ Different queries can't share. With `--panels 12` and no deletes, they took 3.7 
 - **Trimming the log node.** At full size a third of it is system calls, and nothing else in its own code is over 3%.
 - **An ordinary query's wait for its position,** 13 ms at full size, is nearly all in the call to the log, and not in replay. TCP's round trip there had a median of 4.6 ms and a p90 of 14, and a read waits for the slower of two. Asking both witnesses at once would shorten that, for half as many packets again. It was not tried, since only many machines can show it.
 
+## Result
+
+`bench/fleet burst --cores 10-17` on 40936a63, with the generator on two more cores and the data on a disk that other work shared.
+
+| | First | Second | Third | Bar |
+| --- | --: | --: | --: | --- |
+| 8,192 partitions after | 27.4 s | 28.2 s | 26.8 s | Held |
+| Batches and queries served | all | all | all | Held |
+| Every event queryable within | 2.1 s | 2.3 s | 2.1 s | Held |
+| Deletes served, of 175 | 173 | 169 | 147 | **Missed** |
+| Other tenants' queries, p99 before and during | 11 and 105 ms | 10 and 183 ms | 8 and 102 ms | **Missed** |
+| Their batches | 48 and 781 ms | 37 and 749 ms | 37 and 499 ms | **Missed** |
+
+Two runs of a slightly earlier build served 174 deletes and 99.4% of batches, and took 28.2 and 29.2 s. A further one missed nearly everything while another process had over two of its cores, so the margin is thin. No answer was wrong in any run.
+
+**What limits it.** From 1,024 partitions on, about 90% of the cores are in use: log 2.1, query 1.9, ingest 1.2, compactor 0.9, blob 0.8, retention 0.5. Each message of another tenant waits for a core, and its batches share the one ingest node. Even with no deletes and three wide queries in all, their queries' p99 rose from 10 to 74 ms. So that bar needs cheaper batches, and no change to reads can meet it.
+
+Deletes give way to the growth, and the last take over 20 s. In the first two runs a few were refused. In the third, 28 timed out, which is about as many as covered all 8,192 shards, although the cores were by then mostly idle. That was not traced.
