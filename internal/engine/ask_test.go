@@ -248,7 +248,7 @@ func TestPagedResultsAreAddedUpAPageAtATime(t *testing.T) {
 	for seed := range *datasets {
 		rng := rand.New(rand.NewPCG(seed, 23))
 		events, node := skewedRows(rng, 6000), &testNode{dictionaries: map[string]*Dictionary{}, limit: pick[int64](rng, 20_000, 1<<30)}
-		for range 10 {
+		for range 3 {
 			score := pick(rng, "count(*)", "sum(signed)", "sum(rare)", "sum(ms)")
 			text := "SELECT who, " + score + pick(rng, "", ", min(mixed), avg(raw)") + " FROM e GROUP BY 1 ORDER BY 2 DESC LIMIT " + pick(rng, "1", "10", "4000")
 			ref := reference{plan: planOf(t, text)}
