@@ -37,3 +37,19 @@ Two full-size runs with the present rule were cut off by their time limits, on o
 
 This makes no query faster. The node could instead load the log's own copy of the state, as it does when no checkpoint can be read.
 That was not built: a reader skips to a checkpoint already, so such a replay needs a store that has taken none for millions of records, and the full-size test is there to show that the replay itself survives trimming.
+
+## With a second query node
+
+The tests above have one query node, and a client that retries. `TestNoQueryFailsDuringATakeover` has two, and fails at any query's 429 or 5xx. The node that serves the shard is killed and wiped, 2 million records are written, and its replacement replays them all while it is paused for three quarters of the time. The log is trimmed and blobs are collected meanwhile, and the other node answers throughout.
+
+    SHARDLOG_FULL=1 go test ./test/scenario -run TestNoQueryFailsDuringATakeover
+
+| Run, on ten cores of a busy machine | Records replayed | Restarts | Answers, all exact | Refused |
+| --- | --: | --: | --: | --: |
+| 175 s | 2,004,430 | 0 | 69 | 0 |
+| 156 s | 2,004,298 | 0 | 73 | 0 |
+| 167 s | 2,004,284 | 0 | 85 | 0 |
+
+An earlier run failed because the replacement never began its replay. The test then asked only once after starting it, and that query can still go to the other node. It now goes on asking.
+
+The other node had followed the shard since the loss. If both nodes start cold, the 503 remains.
