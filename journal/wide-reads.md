@@ -44,7 +44,7 @@ The fault checker catches a poll that stands in for the next. `TestAPollGivesOnl
 
 Eight coordinators with 1.5 requests a second each would share little. So a busy node's answer hints at one node. A client that ignores hints gets about 7 runs a second in place of 1, by arithmetic.
 
-Different queries can't share. With `--panels 12` and no deletes, they took 3.7 cores. An allowance that applied only on a starved node refused 11 of 420, too late to help, so it now applies on a busy one.
+Different queries can't share. With `--panels 12` and no deletes, they took 3.7 cores. An allowance that applied only on a starved node refused 11 of 420, too late to help, so it now applies on a busy one. It then refused 34 and kept events queryable within 1.8 s, but **it does not yet protect the others.** Query nodes still took up to 4 cores, the dataset stopped at 4,096 partitions, and other tenants' batches had a p99 of 2.6 s. The allowance counts shards, and not the builds of twelve views in each new group.
 
 ## What failed
 
