@@ -83,7 +83,12 @@ func (n *node) spareCollections() {
 	if n.memory < smallBudgetBytes {
 		return // It would count against the runtime's limit, which is then what sets the pace.
 	}
-	ballast := make([]byte, min(n.memory/16, 128<<20))
+	// It comes in pieces, since the runtime clears all of an allocation that has a single used page.
+	const pieceBytes = 1 << 20
+	ballast := make([][]byte, min(n.memory/16, 128<<20)/pieceBytes)
+	for i := range ballast {
+		ballast[i] = make([]byte, pieceBytes)
+	}
 	n.closers = append(n.closers, func() { runtime.KeepAlive(ballast) })
 }
 

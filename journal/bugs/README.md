@@ -75,6 +75,7 @@ The open ones that have no page are in [the known issues](../../README.md#known-
 | [BND1](bnd1-symbol-copied-before-reserved.md) | A remote write of 2 MiB took 2 GiB | crash | fixed |
 | [BND2, BND12](bnd2-bnd12-templates-outgrew-their-budget.md) | A short template took all memory, or a core for hours | crash | fixed |
 | [BND4](bnd4-promql-patterns-unbounded.md) | PromQL's patterns took gigabytes | crash | fixed |
+| [MEM1](mem1-the-ballast-was-resident.md) | The collector's ballast took real memory in some starts | waste | fixed |
 | [BND5](bnd5-made-series-not-charged.md) | `count_values` took a query node past its memory | crash | fixed |
 | [BND6](bnd6-listing-decodes-before-charging.md) | Listing a long label's values passed the memory | crash | fixed |
 | [BND7](bnd7-labels-built-before-charged.md) | A shared long label was copied before it was charged | crash | fixed |
