@@ -8,6 +8,8 @@ import "time"
 const (
 	// A query is judged as it begins to wait, and once more after judgeAfter, when a build that began with it has shown its rate.
 	judgeAfter = time.Second
+	// One that waits on when its time is up looks each lookAgain whether steps have left it little enough to scan.
+	lookAgain = 2 * time.Second
 	// A rate starts with creditRows, so that a build which has only just begun does not seem to stand still.
 	creditRows = 1 << 22
 	// Half of a rate's past is forgotten whenever it reaches rateSpan.
@@ -106,14 +108,14 @@ func (z *Limits) Patience(q *Query, w *Wait, p Progress, at Moment) (order WaitO
 	if w.IsTimeUp(now) && !w.GaveUp {
 		// Queries that gave up on steps which are getting on would only starve them.
 		starves := !short && (q.Waiters > manyWaiters || rows >= LargeScan && at.CPU >= Busy && !q.isRefusedItsScan(at))
-		w.timeUp, w.GaveUp = time.Time{}, !(starves && w.Steps > 0) && !(isLong && w.stepsGetOn(q, p))
+		w.timeUp, w.GaveUp = now.Add(lookAgain), !(starves && w.Steps > 0) && !(isLong && w.stepsGetOn(q, p))
 		if w.GaveUp && q.mustQueueToScan(at) {
 			w.GaveUp, w.overdue = false, true
 		}
-		judge = true // Steps may have slowed down since it came.
+		judge, w.late = judge || !w.late, true // Steps may have slowed down since it came.
 	}
 	order.Refuse = judge && !w.GaveUp && isHopeless(q, w, p, at)
-	order.TakePlace = w.overdue || w.mayScan && !isLong && (short && at.CPU < Starved || q.Waiters <= fewWaiters && at.CPU == Idle)
+	order.TakePlace = w.overdue || !isLong && (w.late || w.mayScan && (short && at.CPU < Starved || q.Waiters <= fewWaiters && at.CPU == Idle))
 	order.Until = w.scanDue
 	for _, due := range []time.Time{w.judgeDue, w.timeUp} {
 		if !due.IsZero() && due.Before(order.Until) {

@@ -97,8 +97,8 @@ type Wait struct {
 	// timeUp ends the wait. From scanDue on, it may end for a place to scan. judgeDue is its last chance to be refused early.
 	timeUp, scanDue, judgeDue time.Time
 	mayScan                   bool
-	// overdue says that its time is up, and that it waits only for a place to scan.
-	overdue bool
+	// late says that its time is up. It then takes a place to scan rather than time out. overdue says that it waits only for that.
+	late, overdue bool
 }
 
 // HasBegun reports whether the query has waited at all.

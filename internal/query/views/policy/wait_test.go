@@ -140,3 +140,18 @@ func TestAPanelGivesUpOnStepsThatGetOnOnlyIfProcessorsAreIdle(t *testing.T) {
 		}
 	}
 }
+
+func TestAPanelWhoseTimeIsUpScansWhatStepsHaveLeftOnceThatIsLittle(t *testing.T) {
+	rows, w := int64(2*longGapRows), timeUp(1)
+	q := coldPanel(0, 1)
+	q.WindowRows = func() int64 { return rows }
+	order := Normal().Patience(q, w, Progress{}, Moment{Now: noon, CPU: Busy})
+	if w.GaveUp || order.TakePlace || !w.IsTimeUp(order.Until) {
+		t.Errorf("with a long gap it gave up: %v, and the order is %+v", w.GaveUp, order)
+	}
+	rows = LargeScan
+	order = Normal().Patience(q, w, Progress{}, Moment{Now: order.Until, CPU: Busy})
+	if w.GaveUp || !order.TakePlace {
+		t.Errorf("with a short gap it gave up: %v, and the order is %+v", w.GaveUp, order)
+	}
+}
