@@ -43,7 +43,25 @@ This replaced the timing of a standby's alerts by their next run, and the backfi
 | And they are no dashboard, with the rush at the start | 1,274 | Failed | **767 cold scans at once timed out on the blob node.** Hence two at a time for each set |
 | And two scans at a time | 46 | 7.3 s | Most plans now count for 8 to 10 KiB, which was past "ordinary", so hardly any alert was held back |
 | And ordinary plans have up to 16 KiB | 4 | 5.4 s | The largest tenant's panels timed out, since builds took equal turns |
-| And a build that is awaited keeps its place | 0 | 1.4 s | |
+| And a build that is awaited keeps its place | 0 | 1.4 s | The rush came at 43 s, during the fills |
+| The last build, with the rush at 6 s, on a quieter machine | 0 | 0.29 s | Settled after 55 s. The first 10 s had a p99 of 3 s |
+
+**First showings stay slow:** 12 to 16% came within 250 ms, and the slowest took 15 to 18 s. The cores are full for the first 20 s.
+
+## One large tenant
+
+These are `--whale --rate 225k` on the same cores. The build before these changes was not run beside them.
+
+| Build | Failed | Alerts' p99 from 10 s on | Settled |
+| --- | --: | --: | --- |
+| As above | 20 | 1.8 s | After 80 s. **From 90 to 150 s it missed the limits on alerts (230 ms), panels (6.8 s) and first showings** |
+| And a panel whose time is up scans what is left | 0 | 0.95 s | After 60 s. It ran for only 70 s, with half as many views, so the change is not proved by it |
+
+Sixteen of the 20 were panels over all history. They had shared the pass of the shorter ones, and then waited for their own turn until they timed out. The slow panels after settling were approximate distinct counts, most likely built again after a delete, since a sketch can't subtract.
+
+## A takeover
+
+At 200,000 events/s, the query node with most views was killed after 70 s and started again. No query failed. Panels were back in 7 s and alerts in 15 s, so **the bar of 10 s was missed.** Alerts' p99 was 375 ms meanwhile. This is one run, and the older build was not run beside it.
 
 ## Wrong guesses, and what was left out
 
