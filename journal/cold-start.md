@@ -32,7 +32,7 @@ A lone alert's build cost 14 ms and its scan 10 to 19, so waiting gains it nothi
 
 Pacing has a floor of a quarter of the slots, so a host that is never idle still settles. Builds under half a million rows are done at once as before, so small tests reach views on a busy machine.
 
-This replaced the timing of a standby's alerts by their next run, and the backfill's conditions on load and on other builds.
+This replaced the timing of a standby's alerts by their next run, and the backfill's conditions on other builds. A backfill that no build waits for still needs idle processors, or it would slow a node's warm-up.
 
 ## Tries
 

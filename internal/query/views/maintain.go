@@ -328,7 +328,7 @@ func (mt *maintainer) status(at policy.Moment) policy.Status {
 	s := mt.current()
 	return policy.Status{
 		Urgent: mt.urgent || mt.isDue(), Guarded: mt.isGuarded(), Repairing: s.IsRepairing(), Tidying: len(mt.untidy) > 0,
-		Flow: s.DescribeFlow, Gaps: s.GapsInFlow, Room: func() policy.Room { return mt.room(mt.pace.Rate(), at) },
+		Filling: mt.fill == filling, Flow: s.DescribeFlow, Gaps: s.GapsInFlow, Room: func() policy.Room { return mt.room(mt.pace.Rate(), at) },
 	}
 }
 

@@ -3,6 +3,8 @@ package policy
 import (
 	"testing"
 	"time"
+
+	"github.com/lanternwatch/shardlog/internal/query/views/meta"
 )
 
 func TestASetInvestsOnceItsAlertsComeAgainOrHaveScannedEnough(t *testing.T) {
@@ -42,6 +44,23 @@ func TestABuildThatQueriesWaitForGoesBeforeNewerOnesAndInvestments(t *testing.T)
 	for i := 1; i < len(places); i++ {
 		if !places[i-1].Before(places[i]) {
 			t.Errorf("build %d goes before build %d", i, i-1)
+		}
+	}
+}
+
+func TestABusyNodeBackfillsOnlyForBuildsThatWaitForIt(t *testing.T) {
+	for _, c := range []struct {
+		cpu            Processors
+		filling, looks bool
+	}{{Idle, false, true}, {Busy, false, false}, {Starved, true, true}} {
+		looked := false
+		flow := func() meta.Flow {
+			looked = true
+			return meta.Flow{Cutoff: -1}
+		}
+		Normal().lackedRows(Status{Filling: c.filling, Flow: flow}, new(Pace), Moment{Now: noon, CPU: c.cpu})
+		if looked != c.looks {
+			t.Errorf("%+v: it looked for rows: %v", c, looked)
 		}
 	}
 }

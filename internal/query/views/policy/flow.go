@@ -186,7 +186,8 @@ func (*Limits) CatchesUpEarly(v *View) bool { return v.Length() != ShortWindow }
 
 // lackedRows returns the earliest times that a set should backfill now, if any.
 func (z *Limits) lackedRows(s Status, p *Pace, at Moment) sql.Range {
-	if !p.IsBackfillDue(at.Now) {
+	// Unless builds wait for it, it would take from the little that they get of busy processors, as on a node that is warming.
+	if !p.IsBackfillDue(at.Now) || at.CPU >= Busy && !s.Filling {
 		return sql.NoTime
 	}
 	f := s.Flow()

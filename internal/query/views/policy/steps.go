@@ -67,7 +67,9 @@ type Status struct {
 	Guarded bool
 	// Repairing and Tidying say that such work has been begun.
 	Repairing, Tidying bool
-	Flow               func() meta.Flow
+	// Filling says that the builds of the set's first alerts wait for its backfills.
+	Filling bool
+	Flow    func() meta.Flow
 	// Gaps is state.Epoch.GapsInFlow.
 	Gaps func(r sql.Range, generation int) []sql.Range
 	Room func() Room
