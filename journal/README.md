@@ -210,7 +210,7 @@ These are one story, oldest first.
 | [Placement](placement.md) | Hash hosts, and move shards by load through the control log. | Stands. Views now put a group of shards on one node. |
 | [Zones](zones.md) | One rule keeps a zone to a minority, dead or alive. `plan` takes many shards. | Stands. |
 | [The burst](burst.md) | Quiet shards queue for their checkpoints, and a batch waits only for its own handover. | Stands. |
-| [Convoys of deletes](delete-convoys.md) | Deletes that overlap share paced laps of the shards, and give way to batches. | Stands. The other tenants' p99 is **missed**. |
+| [Convoys of deletes](delete-convoys.md) | Deletes that overlap share paced laps of the shards, and give way to batches. | Stands. The other tenants' p99 is **missed**, and in most runs 99% of deletes. |
 | [Large fleets](large-fleets.md) | Let subscriptions rest, and put timers in step. | Stands. |
 | [Reads with witnesses](reads-with-witnesses.md) | The client asks the sequencer and a follower at once, so a read takes one round trip. | Stands. |
 | [Reads over thousands of shards](wide-reads.md) | Poll all of a request's logs at once, and let equal queries share a run on a busy node. | Stands. The burst's deletes and other tenants' p99 are missed. |

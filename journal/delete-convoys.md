@@ -32,7 +32,8 @@ There is no new message, record or format. `internal/writer` has it in `convoy.g
 | A window of 512, longer laps at middling widths, a halt while keys move, shorter handovers | 4,096 at 25 s | 98% | 96% | 3.6 s |
 | A halt while new shards are prepared too. Data on a disk, and no longer in memory | 8,192 at 27.2 s | 100% | 93% | 2.2 s |
 | A wait before the refusal | 8,192 at 27.5 s | 100% | 100% | 2.5 s |
-| The final code | **4,096 at 23 s, and no more by 30** | 99.9% | 100% | 2.7 s |
+| The final convoys, which count every delete that has passed the gate | **4,096 at 23 s, and no more by 30** | 99.9% | 100% | 2.7 s |
+| The same again | 8,192 at 29.2 s | 99.7% | **95%** | 3.0 s |
 
 Other work landed between the rows, so they do not show each change alone. These did, in profiles:
 
@@ -64,6 +65,8 @@ Other work landed between the rows, so they do not show each change alone. These
 
 ## What is left
 
+- **99% of the deletes are not served reliably.** Three further runs, at 40936a63, reached 8,192 partitions and served 173, 169 and 147 of 175. In the second and in the table's last row, the gate refused deletes after the load had ended. A full stop is over the window, so a lap is 128 round trips however idle the cores are. A window that widens when no batch is waiting is the next thing to try.
+- **Not traced:** in the third, the 28 deletes that spanned all 8,192 shards timed out twice, on mostly idle cores. The first error was an append to one shard that had got no reply and no retry. A slow shared disk would do that, and so would one stuck log. The nodes' logs were not kept.
 - **The other tenants' p99 is far from "at most doubled":** their queries go from 9 ms to 170 to 240. The cores are full without any delete, and it was 115 ms then.
 - Eight cores can't take five deletes a second at 8,192 partitions for long. The excess gets 429.
 - Only deletes on one ingest node share a convoy, and it halts only for that node's changes of width.
