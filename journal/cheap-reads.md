@@ -68,6 +68,9 @@ I did not find why that differs. This machine had 60 GB free, and a kernel whose
 
 ## What stands in the way
 
+With all of this, and with table views and most slices gone, 7b7faef9 took **1.62 µs** on query nodes at 300,000 events/s on three cores, for 60 s after 180. Every limit held, and the peak of all roles was 13.8 GB.
+Before, such a run had taken 1.99 and 11.3 GB, with another seed and under the profiler. So small a run pays more for each event than `steady` does, since wake-ups and metrics are paid by the second.
+
 The profile is flat. This is the one at full size, before these changes, in ns an event.
 
 | | | Why it stays |
