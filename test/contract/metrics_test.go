@@ -422,10 +422,14 @@ func TestSamplesAreRestoredAndAMissingShardIs503(t *testing.T) {
 		}
 	}
 	c.Node("blob-1").Kill()
-	me.promQL("count(m0)", 100).has(http.StatusServiceUnavailable, `"missing_shards":[`)
+	// Unlike promQL, this leaves the default timeout as the limit for answers after the fault.
+	ask := func(expr string) reply {
+		return me.call("GET", fmt.Sprintf("/api/v1/query?time=%d&query=%s", metricsStart+100, url.QueryEscape(expr)), "")
+	}
+	ask("count(m0)").has(http.StatusServiceUnavailable, `"missing_shards":[`)
 	c.Kill()
 
 	me.url = harness.StartIn(t, restored).URL
-	harness.Eventually(t, "the restored cluster answers", func() error { return me.promQL("m0", 100).err() })
+	harness.Eventually(t, "the restored cluster answers", func() error { return ask("m0").err() })
 	model.check(me)
 }
