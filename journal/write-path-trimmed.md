@@ -43,7 +43,7 @@ I first blamed small merged blocks that share segments with fresh ones, and plan
 | Huge pages for an ingest node's heap, with a budget of 1 GiB or more | 1.67 to 1.55, and 1.73 to 1.59 |
 | The door takes a batch of any size, if the kernel has all of it. Not over TLS, nor from a proxy | 1.55 to 1.45, while the other roles fell by up to 3% |
 | Huge pages for the program | Ingest 1%, and blob and log nodes 3 to 5%, in two pairs. Nothing if the linker wrote the file |
-| The last zstd decoder is used next, and not each in turn | About 1%, which is within the noise |
+| The last zstd decoder is used next, and not each in turn | About 1%, which is within the noise. Taken back, since a pooled decoder has a channel, which can't pass between two tests in virtual time |
 | Files are opened without being offered to the poller | Four system calls fewer for each read from disk. Not timed |
 
 Huge pages had [lost](flow-cost.md) for query nodes, whose heaps grow, and had [gained little](wake-ups.md#what-lost) for ingest on another machine. So the gain may depend on the host. They also gave a compactor 9% in two pairs, but its heap comes and goes, so it was left alone.

@@ -2,13 +2,13 @@ package ingest
 
 import (
 	"errors"
+	"runtime"
 
 	"github.com/klauspost/compress/snappy"
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/inflate"
-	"github.com/lanternwatch/shardlog/internal/base/pool"
 	"github.com/lanternwatch/shardlog/internal/event"
 	"github.com/lanternwatch/shardlog/internal/ingest/memory"
 )
@@ -80,18 +80,9 @@ func gunzip(body *buffer, packed []byte) error {
 	return nil
 }
 
-// zstdReaders decode straight into the body, which so is their only window. One reader for all
-// would use its decoders in turn, and so always the one that has been out of the cache for longest.
-var zstdReaders pool.Of[*zstd.Decoder]
-
-func decodeZstd(packed, dst []byte) ([]byte, error) {
-	reader := zstdReaders.Get()
-	defer zstdReaders.Put(reader)
-	if *reader == nil { // The options are constants that the library accepts.
-		*reader, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecodeAllCapLimit(true), zstd.WithDecoderMaxWindow(1<<31))
-	}
-	return (*reader).DecodeAll(packed, dst)
-}
+// zstdReader decodes straight into the body, which so is its only window. Its
+// options are constants that the library accepts, so that returns no error.
+var zstdReader, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(runtime.NumCPU()), zstd.WithDecodeAllCapLimit(true), zstd.WithDecoderMaxWindow(1<<31))
 
 func unzstd(body *buffer, packed []byte) error {
 	// The decoder is quickest with slack to write past the end. Running out of
@@ -110,7 +101,7 @@ func unzstd(body *buffer, packed []byte) error {
 		if err := body.grow(size + slack); err != nil {
 			return err
 		}
-		out, err := decodeZstd(packed, body.data)
+		out, err := zstdReader.DecodeAll(packed, body.data)
 		tooSmall := errors.Is(err, zstd.ErrDecoderSizeExceeded) || err != nil && len(out)+blockCapacity > cap(body.data)
 		switch {
 		case len(out) > event.MaxBodyBytes || tooSmall && size == maxCapacity:
