@@ -119,6 +119,7 @@ These are one story, oldest first.
 | [Waking less](wake-ups.md) | BLAKE3, raw socket calls, coalesced reads, a thrifty read index, and hints that lead senders to the gatherer. | Stands. |
 | [Between hosts](between-hosts.md) | Bytes are near their floor, so send fewer packets: a slower beat, and upkeep that waits for it. | Stands. |
 | [The write path near its floor](write-path-floor.md) | Blob nodes keep large fresh blocks only for the query nodes. Kernels for nested OTLP and for Loki's JSON. The library's zstd stays. | Stands. Its table of protocols replaces that of Direct decoders. |
+| [Building with a profile](profile-guided-builds.md) | Let the compiler optimize by a profile of the standard load. | Stands. |
 | [The write path at full size](write-path-trimmed.md) | Large groups never skip a tick, and leave in five phases in large clusters. Dying segments are copied only when room matters. Huge pages for ingest nodes. | Stands. |
 | [The cost of storage](storage-cost.md) | Merge in vectors. Write fresh blocks to disk from the request, and serve them from it. | Stands. It replaces the write path's cached segments. |
 | [The block format](block-format.md) | One layout, with two efforts of compression. | Its Huffman-coded planes were **replaced** by the next page. |
@@ -229,6 +230,10 @@ These are one story, oldest first.
 
 | Page | What |
 | --- | --- |
+| [At full size, after fe104f07](runs/full-size-after-fe104f07.md) | Four runs of 40M events/s on 512 cores, a collapse, and one large tenant |
+| [Outside tests of the speed work](runs/outside-tests-of-the-speed-work.md) | A record of reads and deletes under faults, and tries at the fixes beside them |
+| [A review of the speed work's tests](runs/review-of-the-speed-works-tests.md) | A model's verdict on each changed test |
+| [The figures before the bug round](runs/figures-before-the-bug-round.md) | What the manual last said of earlier builds |
 | [Benchmarks](runs/benchmarks.md) | Build against build on one machine, and against ClickHouse, DuckDB and VictoriaLogs |
 | [Review of the first redesigns](runs/review-of-the-first-redesigns.md) | A model's check of each limit, and of each replaced fault test |
 | [The check after the first redesigns](runs/check-after-the-first-redesigns.md) | An independent check of marks, repeats by position, rules and views, under faults |

@@ -13,7 +13,7 @@ The balancer has that id in its name too, so a `--group` that others use is refu
 So one more source says that the topic has been begun, and from then on every partition starts at 0.
 
 **One batch in flight,** with all partitions sending on the same beat. Sources cost more with one in flight only for small batches, and a feeder's grow while it waits.
-So the cluster spends [no more than on NDJSON](../docs/performance.md#each-way-in): the batches of one beat share a block, where producers that are spread over the second can't.
+So the cluster spends [no more than on NDJSON](runs/figures-before-the-bug-round.md#each-way-in): the batches of one beat share a block, where producers that are spread over the second can't.
 Of the feeder's own CPU, a quarter is the check of each event and a fifth compression.
 A batch that the cluster refuses is halved until one message is left, which would be far harder with others behind it.
 

@@ -51,7 +51,7 @@ A bug that an outside script showed has a copy of that script in `test/known/tes
 
 **These open bugs have no expected failure.** Where an id's main case is fixed, it is the rest that has none.
 
-- BCK1, BND12, CI15, CLI2, CON3, COR2, DIA1, DUR1, DUR2, FS1, HIS2, KN15, KN27, KN35, KN39, KN55, KN64, KN65, KN66, KN69, KN71, KN73, LIM2, LIM4, LIM5, NP5, NZ2, ONC1, ONC5, ONC7, OPN2, OUT3, PUB3, PUB6, RE1, RES2, RES4, RES9, RG6, ROW1, RSV1, SJ2, STO1, TEA20, USR2, USR5, VAL4, VAL7, WEB1, WEB2, WEB3, WEB4, WEB5, WEB6, WEB7, WEB8, WEB9, WRI1, WRI2, WRI6.
+- BCK1, BND12, CI15, CLI2, CON3, COR2, DIA1, DUR1, DUR2, FS1, GAP1, HIS2, KN15, KN27, KN35, KN39, KN55, KN64, KN65, KN66, KN69, KN71, KN73, LIM2, LIM4, LIM5, NP5, NZ2, ONC1, ONC5, ONC7, OPN2, OUT3, PUB3, PUB6, RE1, RES2, RES4, RES9, RG6, ROW1, RSV1, SJ2, STO1, TEA20, USR2, USR5, VAL4, VAL7, WEB1, WEB2, WEB3, WEB4, WEB5, WEB6, WEB7, WEB8, WEB9, WRI1, WRI2, WRI6.
 - ADM102, ADM103, ADM105, ADM106, ADM107, ADM108, ADM109, ADM110, ADM111, ADM112, ADM113, ADM114, ADM115, ADM118, ADM119, ADM120, ADM121, ADM122, ADM123, ADM124, ADM125, ADM126, ADM127, ADM128, ADM129, ADM130, ADM131, ADM132, ADM133, ADM134, ADM135, ADM136, ADM137.
 - The lines that have no id.
 

@@ -56,7 +56,7 @@ The open ones that have no page are in [the known issues](../../README.md#known-
 | [BUF1](buf1-two-requests-shared-a-buffer.md) | Two requests could share the buffer for their bodies | wrong answer | fixed |
 | [LST1](lst1-a-time-misses-itself-in-an-array.md) | On the PostgreSQL port, a time misses itself in `ARRAY(SELECT …)` | wrong answer | fixed |
 | [LST2, LST3, LST4](lst2-lst4-a-gap-is-evaluated-on-rows-that-never-were.md) | A gap is evaluated on a set of rows that no moment had | wrong answer | fixed |
-| [GAP1](gap1-a-removed-row-had-kept-a-rule-quiet.md) | A gap's answer fired an alert that rows, since removed, had kept quiet | wrong answer | fixed |
+| [GAP1](gap1-a-removed-row-had-kept-a-rule-quiet.md) | A gap's answer fired an alert that rows, since removed, had kept quiet | wrong answer | fixed; the rest is open |
 | [PUB9](pub9-pair-of-prometheus-servers.md) | Two Prometheus servers that write one series give a wrong rate | wrong answer | a limit (model-reviewed) |
 | [RES1](res1-a-surviving-batch-was-told-to-come-again.md) | After a rollback, a batch that survived got 409, and the manual's next step counted it twice | wrong answer | fixed |
 | [RES8](res8-a-loss-undid-finalize.md) | An accepted loss could undo `finalize`, and documents with ids then counted twice | wrong answer | fixed |

@@ -1,6 +1,6 @@
 # GAP1: A gap's answer fired an alert that rows, since removed, had kept quiet
 
-- Status: fixed
+- Status: fixed; the rest is open
 - Kind: wrong answer
 - Found by: a model's outside test of the fix for [LST3](lst2-lst4-a-gap-is-evaluated-on-rows-that-never-were.md), in no release
 - Tests: `TestAGapsEvaluationFiresNothingThatRemovedRowsKeptQuiet` and `TestAGapsEventsFireBesideDeletes` in internal/alert, `TestIsMonotonic` in internal/sql/inspect
@@ -18,3 +18,5 @@
 | Spare deletes whose times miss the window | Most deletes name a user or a service and no time, and a replacement takes everything |
 | Count `sum(x) > n` as monotonic | `x` may be negative |
 | Count a join as monotonic | A replacement also brings rows, and a lookup table is read as it is today |
+
+**What is left,** by reading only. A gap reads a lookup table as it is today. So a row that was added to one since, with no removal, can fire an alert that no moment had. No fix was tried.
