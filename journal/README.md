@@ -231,6 +231,7 @@ These are one story, oldest first.
 | Page | What |
 | --- | --- |
 | [At full size, after fe104f07](runs/full-size-after-fe104f07.md) | Four runs of 40M events/s on 512 cores, a collapse, and one large tenant |
+| [Reference runs after the speed work](runs/reference-after-fe104f07.md) | `steady`, `whale` and the burst, in turn with fe104f07 |
 | [Outside tests of the speed work](runs/outside-tests-of-the-speed-work.md) | A record of reads and deletes under faults, and tries at the fixes beside them |
 | [A review of the speed work's tests](runs/review-of-the-speed-works-tests.md) | A model's verdict on each changed test |
 | [The figures before the bug round](runs/figures-before-the-bug-round.md) | What the manual last said of earlier builds |

@@ -41,10 +41,12 @@ They were not timed apart.
 
 The lane fills its cores in both builds, so it has no room for a machine that is twice as slow. That is not mended.
 
+After the speed work, the lane passed at 9491281d and **failed `fresh` at dabc91d5, on a quiet machine.** The two differ in the product only by a zstd reader. One query of the busiest tenant got no answer within 5 s, and 72% of reads succeeded. In a further run that was made only for its profiles, the two query nodes took 5 cores and the compactor 1.5. Half of the query nodes' time was the race detector's own, and no step of theirs was over a ninth. The commonest refusal was 429 for too many queries at once. No fix was found, and the test was not changed. Removing table views gave this lane little room, though it took a quarter off the processor time of `faults`.
+
 ## Wrong guesses
 
 The budget for hedged reads, and the smaller heap of 36845d6e, were the first suspects. The first two rows of the table cleared both. Queries that wait for views were the next, but a dump of the goroutines had none.
 
 ## What is left
 
-The margin is still thin, and a machine that is much slower can fail the lane. Table views cost about a quarter of the query nodes here. Making views only from idle processors, and deleting table views if they don't pay, would each widen it.
+The margin is still thin, above all under the race detector. The busiest tenant takes the whole of a shortage, so a floor under each tenant's share of a full node is the next thing to try.

@@ -87,6 +87,9 @@ The open ones that have no page are in [the known issues](../../README.md#known-
 | [HIS3](his3-an-impaired-gatherer-kept-batches.md) | One host's blocked port held senders on the healthy hosts for up to 20 s | hang | fixed |
 | [LIM1](lim1-slow-log-nodes-were-hung-up-on.md) | Clients hung up on slow log nodes, and asked everything again | hang | partly fixed: nearly all hang-ups are gone, and its script held in 8 of 9 runs on quiet cores |
 | [LIM2](lim2-dead-queries-kept-a-cluster-down.md) | Dead queries kept a cluster down after a shortage | hang | partly fixed: its script held in 3 of 3 runs on quiet cores, but ingest is still slow to catch up |
+| [LIM3](lim3-cold-queries-waited-for-views.md) | Cold queries waited for their views | broken promise | partly fixed |
+| [LIM4](lim4-work-in-every-partition.md) | The burst's queries and deletes did work in every partition | broken promise | partly fixed |
+| [TAB4](tab4-an-erased-event-failed-a-table-view.md) | An erased event still failed a panel that a table view served | broken promise | gone with its feature |
 | [ONC8](onc8-a-request-with-some-ids-got-503-for-ever.md) | A request with some ids got 503 at every try after the key window | outage | fixed |
 | [OPE4](ope4-a-refused-build-marked-its-folders.md) | A host that was tried on a build too new for its cluster could not go back | outage, in no release | fixed |
 | [RES9 and OPE7](res9-a-lost-tombstone-failed-every-backup.md) | A lost tombstone failed every backup | outage | fixed for backups |
