@@ -50,3 +50,5 @@ The budget for hedged reads, and the smaller heap of 36845d6e, were the first su
 ## What is left
 
 The margin is still thin, above all under the race detector. The busiest tenant takes the whole of a shortage, so a floor under each tenant's share of a full node is the next thing to try.
+
+In that run's calm last half minute, the two datasets with the standard load had a third to all of their reads succeed in each 5 s, with medians of up to 1.7 s. The other eight had nearly all succeed, in 0.2 s.
